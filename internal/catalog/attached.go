@@ -24,6 +24,9 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	if c.triggersSkip(r, how.kinds) {
 		how.touch |= Locks
 	}
+	if r.GlobalKeys != nil && how.kinds&Insert != 0 {
+		how.touch |= Claims
+	}
 	u.Footprint.Add(Footprint{r.OID: how.touch})
 	u.Rows = true
 	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Rules || r.Kind == View)

@@ -90,6 +90,7 @@ type Catalog struct {
 	roleByOID     map[uint32]*Role
 	hooks         Hooks
 	operatorNamed map[string][]Operator
+	tableKeys     map[string]TableKey
 	// fields and fired are made when first needed; see indexFields and indexTriggers.
 	fields func() map[string][]uint32
 	fired  func() map[uint32][]*Relation
@@ -147,6 +148,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
 		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{}, typeSchemas: map[string][]string{},
 		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{}, hooks: contents.Hooks, operatorNamed: map[string][]Operator{},
+		tableKeys: map[string]TableKey{},
 	}
 	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
 	for _, given := range contents.Relations {
@@ -157,6 +159,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
 		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
 		c.Deferrable = c.Deferrable || r.Deferrable
+		c.addGlobalKeys(r)
 	}
 	c.markSharedSequences()
 	for _, given := range contents.Functions {

@@ -117,6 +117,8 @@ const (
 	Rekeys
 	// Revisits marks the Reads of a volatile function, which see what the transaction has written since its statement began.
 	Revisits
+	// Claims is for an insert into a table that has GlobalKeys.
+	Claims
 )
 
 // Footprint has the relations that code may use, by OID.

@@ -53,6 +53,9 @@ func (c *Catalog) freedKeys(r *Relation, write routine.Table) (touch Touch) {
 			touch |= Removes | Rekeys
 		}
 	}
+	if r.GlobalKeys != nil && c.changesAny(r, []string{r.KeyColumn().Name}, write) { // an entry has its row's shard key
+		touch |= Removes
+	}
 	for _, u := range r.Unique {
 		if c.changesAny(r, u.Columns, write) {
 			touch |= Removes | Rekeys

@@ -95,19 +95,6 @@ func (c *Catalog) triggerChanges(t Trigger, column string) bool {
 	return t.Before && t.Row && t.On&(Insert|Update) != 0 && f != nil && (f.code == nil || f.body.Changes(column))
 }
 
-func checkUnique(r *Relation) {
-	key := r.KeyColumn().Name
-	for _, u := range r.Unique {
-		if !slices.Contains(u.Columns, key) {
-			r.obstruct(Obstacle{
-				On:     Insert | Update,
-				Reason: fmt.Sprintf("%s does not compare the shard key %s for equality, so no shard can enforce it", u.Name, key),
-				Hint:   fmt.Sprintf("Add %s to the constraint or index, or use a reference table.", key),
-			})
-		}
-	}
-}
-
 // Colocated reports whether every row's parent lies on the row's own shard.
 func Colocated(child, parent *Relation, k ForeignKey) bool {
 	if parent.Kind == Reference || parent.Kind == Plain && child.Kind == Plain {
@@ -139,8 +126,9 @@ func (c *Catalog) hasLooseKey(r *Relation) bool {
 
 func checkForeignKey(child, parent *Relation, k ForeignKey) {
 	if !Colocated(child, parent, k) {
+		toGlobalKey := parent.Kind == Distributed && !slices.Contains(k.ParentColumns, parent.KeyColumn().Name)
 		o := Obstacle{
-			Passing: child.Kind == Plain || parent.Kind == Plain,
+			Passing: (child.Kind == Plain || parent.Kind == Plain) && !toGlobalKey,
 			Reason:  fmt.Sprintf("no shard can check the foreign key %s from the %s %s to the %s %s", k.Name, child.Kind, child.Name, parent.Kind, parent.Name),
 			Hint:    "Distribute both tables by columns that the foreign key pairs, make the referenced table a reference table, or drop the foreign key.",
 		}

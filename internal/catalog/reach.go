@@ -109,6 +109,10 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u.Reach, u.Why, f.hint = Unknown, f.blind, "Cast each field by itself, as in ROW(a, b::timestamptz)."
 		return u
 	}
+	if why, hint := c.handlesDuplicates(f.code, u.Footprint); why != "" {
+		u.Reach, u.Why, f.hint = Unknown, why, hint
+		return u
+	}
 	if f.code.Shows != "" {
 		u.Reach, u.Why, f.hint = Unknown, showsBackend(f.code), "Use current_setting."
 		return u

@@ -42,7 +42,9 @@ type Relation struct {
 	// KeyNumber is that column's attnum, which no other column of the table ever has.
 	KeyNumber int
 	// Unique lists unique indexes and exclusion constraints, the primary key first.
-	Unique      []Unique
+	Unique []Unique
+	// GlobalKeys describes those unique indexes of a distributed table that leave out its shard key.
+	GlobalKeys  []GlobalKey
 	ForeignKeys []ForeignKey
 	// Triggers are the users' own, where enabled.
 	Triggers []Trigger

@@ -33,8 +33,8 @@ func TestAnArchiveRestoresOnEitherSideOfASplit(t *testing.T) {
 
 	// A point is taken while the parent still has the child's rows.
 	obstacle := behind(t, c, 1)
-	b.Run("CREATE TABLE idle (id int); SELECT create_distributed_table('idle', 'id')")
-	b.Run("INSERT INTO idle SELECT generate_series(1, 999)")
+	b.Run("CREATE TABLE idle (id int, code int UNIQUE); SELECT create_distributed_table('idle', 'id')")
+	b.Run("INSERT INTO idle SELECT g, g FROM generate_series(1, 999) g")
 	obstacle.Run("BEGIN; SELECT FROM public.idle FOR SHARE")
 	finished := make(chan error, 1)
 	go func() {
@@ -63,6 +63,10 @@ func TestAnArchiveRestoresOnEitherSideOfASplit(t *testing.T) {
 		s.Want("t", "SELECT count(*) >= %d FROM moves", want.moves)
 		if want.shards == 3 {
 			s.Want("999", "SELECT count(*) FROM idle")
+			for code := 1; code <= 20; code++ {
+				s.Fails("23505", fmt.Sprintf("INSERT INTO idle VALUES (-%d, %[1]d)", code))
+				s.Run("DELETE FROM idle WHERE id = %d; INSERT INTO idle VALUES (-%[1]d, %[1]d)", code)
+			}
 		}
 		stop()
 	}

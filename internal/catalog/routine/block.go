@@ -207,9 +207,12 @@ func (b block) statement(kind string, s node) (read []string) {
 	case "stmt_raise":
 		b.Notices = b.Notices || number(s["elog_level"]) < errorLevel
 		return nil
+	case "condition":
+		b.CatchesDuplicates = b.CatchesDuplicates || catchesDuplicates(s["condname"])
+		return nil
 	case "stmt_commit", "stmt_rollback": // PostgreSQL refuses them, since a shard's transaction is never the procedure's own
 	case "", "stmt_block", "stmt_if", "if_elsif", "stmt_case", "case_when", "stmt_loop", "stmt_while", "stmt_exit", "stmt_return_next",
-		"stmt_assert", "stmt_getdiag", "stmt_close", "raise_option", "exception_block", "exception", "condition":
+		"stmt_assert", "stmt_getdiag", "stmt_close", "raise_option", "exception_block", "exception":
 		return nil
 	default:
 		b.mayDoAnything("has a statement of the unknown kind " + kind)

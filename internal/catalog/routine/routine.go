@@ -47,6 +47,8 @@ type Code struct {
 	LocksRows, LocksTables bool
 	// SetsConstraints says that it has SET CONSTRAINTS.
 	SetsConstraints bool
+	// CatchesDuplicates says that it has an exception handler which covers a unique violation.
+	CatchesDuplicates bool
 	// SetsDefault says that it has the keyword DEFAULT.
 	SetsDefault bool
 	// Notices says that it sends messages other than errors.
@@ -117,6 +119,8 @@ type Table struct {
 	Locked bool
 	// Deleted says that it is the target of DELETE or MERGE.
 	Deleted bool
+	// Conflict is that of an insert's ON CONFLICT, or nil.
+	Conflict *Conflict
 	// Assigned lists the columns that an update sets.
 	Assigned []string
 	// Given lists the columns for which an insert surely has values.

@@ -151,7 +151,8 @@ func (c *Code) note(m proto.Message) {
 			c.Tables = append(c.Tables, Table{Name: Name{n.Schemaname, n.Relname}})
 		}
 	case *pg.InsertStmt:
-		c.insert(n.Relation, n.Cols, n.SelectStmt).Insertion = InsertionOf(n)
+		inserted := c.insert(n.Relation, n.Cols, n.SelectStmt)
+		inserted.Insertion, inserted.Conflict = InsertionOf(n), ConflictOf(n)
 		if n.OnConflictClause == nil {
 			c.unread = n.Relation
 		} else {

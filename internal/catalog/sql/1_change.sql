@@ -55,7 +55,7 @@ BEGIN
     FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema();
   -- Such a trigger runs during COMMIT, where it could turn replication off for that commit.
   PERFORM sluice.refuse(format('trigger %I is deferrable, which is not supported', tgname), 'Make it NOT DEFERRABLE.')
-    FROM pg_trigger t WHERE tgdeferrable AND tgfoid >= 16384;
+    FROM pg_trigger t WHERE tgdeferrable AND tgfoid >= 16384 AND NOT tgisinternal;
   -- No dependency records such a call, so the setting would stay on the backend for other sessions.
   PERFORM sluice.refuse(format('%I calls set_config, which is not supported', name), 'Call it through a function of your own.')
     FROM (SELECT conname, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL

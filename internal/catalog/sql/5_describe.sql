@@ -30,7 +30,7 @@ SELECT 'r' AS kind, relation AS oid, sum(hashtid(ctid)::bigint + xmin::text::big
   UNION ALL SELECT indrelid, ctid, xmin, false FROM pg_index WHERE indrelid >= 16384
   UNION ALL SELECT indrelid, i.ctid, i.xmin, false FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indexrelid >= 16384 AND i.oid >= 16384
   UNION ALL SELECT conrelid, ctid, xmin, false FROM pg_constraint WHERE conrelid >= 16384
-  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal
+  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'pg_sluice.watch'::regproc
   UNION ALL SELECT ev_class, ctid, xmin, false FROM pg_rewrite WHERE ev_class >= 16384
   UNION ALL SELECT polrelid, ctid, xmin, false FROM pg_policy
   UNION ALL SELECT inhrelid, ctid, xmin, false FROM pg_inherits
@@ -129,7 +129,7 @@ BEGIN
     'Columns', sluice.describe_columns(target),
     'Key', (SELECT count(*) FROM pg_attribute WHERE attrelid = target AND attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped),
     'KeyNumber', placement.objsubid,
-    'Unique', sluice.describe_unique(target),
+    'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
         'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
         'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols)) ORDER BY conname)

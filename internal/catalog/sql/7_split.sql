@@ -18,7 +18,7 @@ BEGIN
   UPDATE sluice.objects SET version = (SELECT version FROM sluice.schema_version),
     description = jsonb_set(description, '{OIDs}', (description -> 'OIDs') || (description -> 'OIDs' -> parent))
   WHERE key LIKE 't%' AND description ? 'OIDs';
-  PERFORM sluice.compile_layout();
+  PERFORM sluice.compile_layout(), sluice.allow_for_strays();
 END $$;
 
 -- The split's transaction runs this on every old shard.
@@ -75,14 +75,16 @@ CREATE FUNCTION sluice.stray_tables() RETURNS TABLE (target oid, pages bigint) L
   FROM pg_class c JOIN sluice.user_schemas s ON s.oid = relnamespace LEFT JOIN sluice.shard_keys ON relation = c.oid
   WHERE relkind IN ('r', 'm') AND pg_relation_size(c.oid) > 0 AND (relation IS NOT NULL OR sluice.own_shard() <> 0
     AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = c.oid AND classoid = 'pg_class'::regclass)
-    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'));
+    AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))
+  UNION ALL SELECT oid, pg_relation_size(oid) / current_setting('block_size')::bigint FROM sluice.key_entries WHERE pg_relation_size(oid) > 0;
 $$;
 
 -- The parent deletes the child's range, and the child all else. So a row that lay on the wrong shard stays on one half.
 CREATE FUNCTION sluice.stray_condition(target oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT coalesce((SELECT format('%s OPERATOR(pg_catalog.%s) %s', sluice.row_shard(quote_ident(attname), atttypid),
       CASE WHEN shard = halves[1] THEN '=' ELSE '<>' END, CASE WHEN shard = halves[1] THEN halves[2] ELSE shard END)
-    FROM sluice.shard_keys, sluice.layout WHERE relation = target), 'true');
+    FROM (SELECT relation, attname, atttypid FROM sluice.shard_keys UNION ALL SELECT oid, 'digest', 'uuid'::regtype FROM sluice.key_entries) AS keys, sluice.layout
+    WHERE relation = target), 'true');
 $$;
 
 -- Deletes the strays in some pages of such a table, and returns their number. DDL waits for the deletion, so nobody could mend
@@ -127,6 +129,7 @@ BEGIN
     DELETE FROM pg_shdepend WHERE classid = 'pg_largeobject'::regclass;
   END IF;
   UPDATE sluice.layout SET strays = false;
+  PERFORM sluice.allow_for_strays();
 END $$;
 
 REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.delete_strays, sluice.end_sweep FROM PUBLIC;

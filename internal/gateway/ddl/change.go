@@ -232,6 +232,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.repair(); err != nil {
 		return err
 	}
+	if err := c.keepGlobalKeys(); err != nil {
+		return err
+	}
 	return c.do(c.others(), c.copies()...)
 }
 

@@ -156,6 +156,6 @@ func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
 	if slices.ContainsFunc(s.IndexParams, func(n *pg.Node) bool { return n.GetIndexElem().Name == key && n.GetIndexElem().Collation == nil }) {
 		return nil
 	}
-	return sqlerr.Unsupported("Add "+key+" to the index, or use a reference table.",
-		"the index does not compare the shard key %s for equality, so no shard can enforce it", key)
+	return sqlerr.Unsupported("Leave out CONCURRENTLY, or add "+key+" to the index.",
+		"a unique index that does not compare the shard key %s for equality cannot be built concurrently", key)
 }

@@ -58,6 +58,9 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 		return withoutPosition(err)
 	}
 	r.env.txn.Record()
+	if p.ChangesGlobalKeys {
+		r.keyWrites = new(keyWrites)
+	}
 	c.sight.copySees = p.Sees || p.Seeing != nil
 	j.result, j.continues = c, true
 	defer func() { j.changed = err == nil }()
@@ -221,6 +224,9 @@ func (c *copyIn) Next() ([]byte, error) {
 		return nil, err
 	}
 	if err := c.run.compareScans(c.plan.Compared, c.scans(c.plan.Compared, c.plan.Access), true); err != nil {
+		return nil, err
+	}
+	if err := c.run.checkGlobalKeys(); err != nil {
 		return nil, err
 	}
 	return c.run.env.Host.KeptNotices()

@@ -36,6 +36,9 @@ func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Lockin
 
 // cursorStep returns the step to declare cursors on, or nil if some operation of the statement does not allow that.
 func (e *execution) cursorStep() *physical.Step {
+	if e.run.keyWrites != nil {
+		return nil
+	}
 	for _, s := range e.stages {
 		if !s.allowsCursor() {
 			return nil

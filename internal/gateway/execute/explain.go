@@ -51,6 +51,9 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	}
 	r.params.resultFormats = nil
 	steps, err := e.explain(explain)
+	if err == nil {
+		err = r.checkGlobalKeys()
+	}
 	if err != nil {
 		return err
 	}

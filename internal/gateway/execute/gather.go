@@ -163,7 +163,7 @@ func (e *execution) askHarmless(sql string, args []argument, use func(row [][]by
 // open sends a step in a Run of its own, so that its rows can be read while other steps run. The caller must end that Run's batch.
 func (e *execution) open(step *physical.Step, later []*physical.Step) (*Run, *partSet, error) {
 	r := e.run
-	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times, later: e.announce(later)}
+	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times, keyWrites: r.keyWrites, later: e.announce(later)}
 	e.run = reader
 	parts, err := e.addStep(step, nil)
 	if e.run = r; err == nil {

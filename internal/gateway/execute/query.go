@@ -16,6 +16,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	if q, err = r.settle(j, p, q, first); q == nil {
 		return false, err
 	}
+	if q.ChangesGlobalKeys && !first {
+		return false, nil
+	}
 	if slices.ContainsFunc(q.ObjectParams, r.params.isObjectNumber) {
 		return false, plan.ErrObjectNumber
 	}
@@ -31,7 +34,8 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		r.flags |= shardwire.Large
 	}
 	numbered := r.mayNumberAhead(j, q)
-	if targets := r.whole(q); targets != nil && !numbered && r.relays(j, q.Whole) && !needsCursor(j.statement, q) {
+	needsGateway := numbered || q.ChangesGlobalKeys || needsCursor(j.statement, q)
+	if targets := r.whole(q); targets != nil && !needsGateway && r.relays(j, q.Whole) {
 		r.record(q)
 		r.addWhole(j, q, targets[0])
 		return true, nil
@@ -58,7 +62,10 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		}
 		j.locksAhead = true
 	}
-	j.result, err = e.startByAnyMethod(p)
+	if j.result, err = e.startByAnyMethod(p); r.keyWrites != nil {
+		r.keyWrites.result = checked{run: r, inner: j.result}
+		j.result = &r.keyWrites.result
+	}
 	return true, err
 }
 

@@ -41,6 +41,8 @@ type Run struct {
 	flags shardwire.Flags
 	// checksKeys says that a table with a foreign key has been written.
 	checksKeys bool
+	// keyWrites is set if the batch's one statement may change a global key.
+	keyWrites *keyWrites
 	// times is set once a statement of the batch may ask a shard for the time.
 	times shardwire.Times
 	// later is for txn.Batch.Later.
@@ -202,7 +204,7 @@ func (r *Run) nextBatch() error {
 	}
 	r.clear()
 	pauses, continues := false, false
-	for r.unsent < len(r.statements) && len(r.parts) < maxBatchParts && !continues && !pauses {
+	for r.unsent < len(r.statements) && len(r.parts) < maxBatchParts && !continues && !pauses && r.keyWrites == nil {
 		n := len(r.jobs)
 		if n > 0 && (r.loan != nil || r.mayNeedLoan(&r.statements[r.unsent])) {
 			break
@@ -224,7 +226,7 @@ func (r *Run) nextBatch() error {
 			}
 		}
 		r.unsent++
-		pauses, continues = j.statement.Pauses, j.continues
+		pauses, continues = j.statement.Pauses && r.keyWrites == nil, j.continues
 	}
 	if len(r.parts) == 0 {
 		return nil
@@ -236,6 +238,10 @@ func (r *Run) nextBatch() error {
 func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statements) }
 
 func (r *Run) clear() {
+	if r.keyWrites != nil {
+		r.keyWrites.result.drop()
+		r.keyWrites = nil
+	}
 	clear(r.jobs)
 	r.jobs, r.current, r.hashes, r.times = r.jobs[:0], 0, r.hashes[:0], shardwire.Times{}
 	if r.gathered != 0 {

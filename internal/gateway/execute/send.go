@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/loan"
@@ -56,6 +57,9 @@ func (t onShards) lend(shards int, saves bool) (*loan.Loan, error) {
 
 // record comes before the parts of a query.
 func (r *Run) record(q *plan.Query) {
+	if q.ChangesGlobalKeys {
+		r.keyWrites = new(keyWrites)
+	}
 	if q.Modifies || q.Stores {
 		r.env.txn.Record()
 		r.checksKeys = r.checksKeys || slices.ContainsFunc(q.Relations, func(oid uint32) bool {
@@ -110,8 +114,20 @@ func (r *Run) send(b txn.Batch) (err error) {
 			sent[r.parts[i].Shard] = true
 		}
 	}
+	if r.keyWrites != nil {
+		r.keyWrites.add(r.parts)
+		b.Commit, b.Followed = false, true
+	}
 	r.batch, err = r.env.txn.send(b)
 	return err
+}
+
+// sendSequel runs parts of the gateway's own at the end of a statement, and returns the messages of each.
+func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
+	for i := range parts {
+		parts[i].Joined = true
+	}
+	return r.env.exchange(txn.Batch{Statements: parts, Schema: r.env.Catalog.Version, Followed: true})
 }
 
 // endBatch closes the batch, which frees r.parts for the next.
@@ -134,18 +150,28 @@ func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byt
 	return e.askUnder(0, shard, statement)
 }
 
-func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) (rows []byte, err error) {
+func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) ([]byte, error) {
 	statement.Access.Blind, statement.Access.Lockless = true, true
-	run, err := e.txn.send(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
+	messages, err := e.exchange(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = run.Free() }() // reading has given its error
-	for {
-		more, err := run.Next(0)
-		if more == nil || err != nil {
-			return rows, err
-		}
-		rows = append(rows, more...)
+	return messages[0], nil
+}
+
+// exchange sends a batch whose answers are small, and returns the messages of each part but for its tag.
+func (e *Env) exchange(b txn.Batch) ([][]byte, error) {
+	run, err := e.txn.send(b)
+	if err != nil {
+		return nil, err
 	}
+	messages := make([][]byte, len(b.Statements))
+	for i := 0; i < len(messages) && err == nil; {
+		var more []byte
+		more, err = run.Next(i)
+		if messages[i] = append(messages[i], more...); more == nil {
+			i++
+		}
+	}
+	return messages, cmp.Or(err, run.Free())
 }

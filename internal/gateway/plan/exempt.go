@@ -180,11 +180,17 @@ func rowWith(r *catalog.Relation, known map[string]physical.Key) *Turn {
 				row.Values = append(row.Values, key)
 			}
 		}
-		if unique.Exact && len(row.Values) == len(unique.Columns) {
+		if unique.Exact && len(row.Values) == len(unique.Columns) && (r.GlobalKey(unique.Name) == nil || hasShardKey(r, known)) {
 			return row
 		}
 	}
 	return nil
+}
+
+// hasShardKey reports whether a row's shard key is known. Shards compare rows only under one shard key, so a global key alone names none.
+func hasShardKey(r *catalog.Relation, known map[string]physical.Key) bool {
+	_, ok := known[r.KeyColumn().Name]
+	return ok
 }
 
 // lastingKey names a unique key so that claims can be compared although DDL has come between them, as it
@@ -261,7 +267,8 @@ func (a *analysis) staysOnRow(row *Turn) bool {
 	if write.GetInsertStmt() != nil && len(r.Unique) > 1 { // it may meet a row under another key
 		return false
 	}
-	return r.Through == nil && !a.mayAssign(r.Unique[row.Unique].Columns)
+	moves := r.GlobalKeys != nil && a.mayAssign([]string{r.KeyColumn().Name})
+	return r.Through == nil && !moves && !a.mayAssign(r.Unique[row.Unique].Columns)
 }
 
 // probes reports whether a write may give its row a new entry in another unique index than the one that names it.

@@ -127,6 +127,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, s.storesLiterals)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
+	q.ChangesGlobalKeys = a.catalog.ChangesGlobalKeys(a.reach.footprint)
 	q.Access.Named, q.Seized = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly

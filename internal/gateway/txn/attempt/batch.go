@@ -57,6 +57,8 @@ type Batch struct {
 	Times shardwire.Times
 	// More says that the last SQL statement goes on in another Batch, with Joined.
 	More bool
+	// Followed says that Blind parts may follow the statement although More is not set. Unlike More, it has no say in the level.
+	Followed bool
 	// Later lists the Shard, Access and Effect of each part that is not Blind in those further batches. Only READ COMMITTED needs it.
 	Later []Statement
 	// CopySees says that a COPY reads rows by the statement's own snapshot.

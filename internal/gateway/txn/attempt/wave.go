@@ -18,7 +18,7 @@ func (a *Attempt) startWave(r *Run) {
 	a.view.retired = false
 	r.wave = wave{from: r.wave.to, calls: r.oneIndex[:0]}
 	r.wave.to = a.cutWave(r)
-	r.wave.last = r.wave.to == len(r.Statements) && len(a.savepoints.open) == 0 && (r.Commit || a.single && !r.More)
+	r.wave.last = r.wave.to == len(r.Statements) && len(a.savepoints.open) == 0 && (r.Commit || a.single && !r.More && !r.Followed)
 	a.advance()
 }
 

@@ -1,0 +1,172 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+)
+
+// GlobalKey is a unique index of a distributed table that leaves out the shard key. Package globalkey enforces it.
+type GlobalKey struct {
+	// ID names its entries on all shards. It changes whenever they would, and equal indexes of a table share one.
+	ID    string
+	Name  string
+	Parts []KeyPart
+	// Predicate is that of a partial index, and NullsEqual is NULLS NOT DISTINCT.
+	Predicate  string
+	NullsEqual bool
+	// Unfit, if set, completes "the index ..." and says why it cannot be enforced.
+	Unfit string
+	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
+	Built bool
+}
+
+// KeyPart is a column or expression of a GlobalKey.
+type KeyPart struct {
+	// SQL computes it from the table's columns, and Label is how errors name it.
+	SQL, Label string
+	// Column is its attnum, or zero for an expression.
+	Column int
+	// Type names the type as which the index compares it. Enum is the actual type if that is anyenum.
+	Type string
+	Enum uint32
+}
+
+// keySpellings has, by KeyPart.Type, SQL for a text that is the same for exactly the values
+// which are equal, under any settings. Entries are stored by those texts, so they must never change.
+var keySpellings = map[string]string{
+	"int2":        "(%s)::int2::text",
+	"int4":        "(%s)::int4::text",
+	"int8":        "(%s)::int8::text",
+	"numeric":     "sluice.key_text((%s)::numeric)",
+	"text":        "(%s)::text",
+	"bpchar":      "(%s)::pg_catalog.bpchar::text",
+	"citext":      `lower((%s)::text COLLATE "default")`,
+	"anyenum":     "sluice.enum_label(%s)",
+	"uuid":        "(%s)::uuid::text",
+	"bool":        "(%s)::bool::text",
+	"bytea":       "sluice.key_text((%s)::bytea)",
+	"date":        "sluice.key_text((%s)::date)",
+	"time":        "(%s)::time::text",
+	"timestamp":   "sluice.key_text((%s)::timestamp)",
+	"timestamptz": "sluice.key_text((%s)::timestamptz)",
+	"inet":        "(%s)::inet::text",
+	"macaddr":     "(%s)::macaddr::text",
+}
+
+// Spelling returns SQL for a text that stands for the part's value, and for all equal ones. It needs a search path of pg_catalog alone.
+func (p KeyPart) Spelling() string { return fmt.Sprintf(keySpellings[p.Type], p.SQL) }
+
+// misfit completes "the index ..." and says why k cannot be enforced, or returns "".
+func (k *GlobalKey) misfit() string {
+	for _, p := range k.Parts {
+		if keySpellings[p.Type] == "" {
+			return "compares values of type " + p.Type
+		}
+	}
+	return k.Unfit
+}
+
+// checkUnique stops the writes to a distributed table whose unique keys or exclusion constraints cannot all be enforced.
+func checkUnique(r *Relation) {
+	key := r.KeyColumn().Name
+	for _, u := range r.Unique {
+		o := Obstacle{On: Insert | Update, Hint: fmt.Sprintf("Add %s to the constraint or index, or use a reference table.", key)}
+		switch k := r.GlobalKey(u.Name); {
+		case k != nil && k.misfit() != "":
+			o.Reason = fmt.Sprintf("%s leaves out the shard key %s and %s, so the shards cannot enforce it", u.Name, key, k.misfit())
+		case k == nil && !slices.Contains(u.Columns, key):
+			o.Reason = fmt.Sprintf("%s does not compare the shard key %s for equality, so no shard can enforce it", u.Name, key)
+		default:
+			continue
+		}
+		r.obstruct(o)
+	}
+}
+
+// GlobalKey returns the one with this index's name, or nil.
+func (r *Relation) GlobalKey(name string) *GlobalKey {
+	if i := slices.IndexFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Name == name }); i >= 0 {
+		return &r.GlobalKeys[i]
+	}
+	return nil
+}
+
+// TableKey is a GlobalKey that has entries, and its table.
+type TableKey struct {
+	*GlobalKey
+	Table *Relation
+}
+
+// TableKeys returns all of those by ID. The caller must not change the map.
+func (c *Catalog) TableKeys() map[string]TableKey { return c.tableKeys }
+
+func (c *Catalog) addGlobalKeys(r *Relation) {
+	for i, k := range r.GlobalKeys {
+		if _, listed := c.tableKeys[k.ID]; !listed && !r.Partitioned && k.misfit() == "" {
+			c.tableKeys[k.ID] = TableKey{&r.GlobalKeys[i], r}
+		}
+	}
+}
+
+// ChangesGlobalKeys reports whether code with this footprint may put a value into a global key, or take one out.
+func (c *Catalog) ChangesGlobalKeys(f Footprint) bool {
+	for oid, touch := range f {
+		if r := c.relationByOID[oid]; r != nil && r.GlobalKeys != nil && touch&(Claims|Removes) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// GlobalArbiter returns a global key in which an INSERT into r may look for conflicts, or nil. The row in conflict could be on any shard.
+func (c *Catalog) GlobalArbiter(r *Relation, target *routine.Conflict) *GlobalKey {
+	if target == nil || len(c.tableKeys) == 0 || r.Kind == Distributed && slices.Contains(target.Columns, r.KeyColumn().Name) {
+		return nil
+	}
+	tables := []*Relation{r}
+	for i := 0; i < len(tables); i++ {
+		table, below := tables[i], tables[i].heirs
+		for k := range table.GlobalKeys {
+			if key := &table.GlobalKeys[k]; target.Constraint == "" || target.Constraint == key.Name {
+				return key
+			}
+		}
+		if table.Kind == View {
+			below = table.Reads
+		}
+		for _, oid := range below {
+			if next := c.relationByOID[oid]; next != nil && !slices.Contains(tables, next) {
+				tables = append(tables, next)
+			}
+		}
+	}
+	return nil
+}
+
+// ArbiterHint goes with the refusal of a GlobalArbiter.
+const ArbiterHint = "Name a unique key that includes the shard key, or look for the row first."
+
+// handlesDuplicates says why code could only be right if it met the duplicates of a global key itself, or returns "".
+// One on another shard is not found until the statement ends.
+func (c *Catalog) handlesDuplicates(code *routine.Code, f Footprint) (why, hint string) {
+	for _, t := range code.Tables {
+		for _, r := range c.tablesNamed(t) {
+			if k := c.GlobalArbiter(r, t.Conflict); k != nil {
+				return "uses ON CONFLICT on " + k.Name + ", which leaves out the shard key", ArbiterHint
+			}
+		}
+	}
+	if !code.CatchesDuplicates {
+		return "", ""
+	}
+	for _, oid := range slices.Sorted(maps.Keys(f)) {
+		if r := c.relationByOID[oid]; r != nil && r.GlobalKeys != nil && f[oid]&(Claims|Seizes) != 0 {
+			return "could not catch a violation of " + r.GlobalKeys[0].Name + ", which leaves out the shard key",
+				"Catch other errors by name, and handle unique_violation in the client."
+		}
+	}
+	return "", ""
+}

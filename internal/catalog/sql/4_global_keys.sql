@@ -1,0 +1,220 @@
+-- Unique keys that do not include the shard key; see package globalkey.
+
+-- Their indexes.
+CREATE VIEW sluice.global_indexes AS
+SELECT i.*, k.atttypid AS shard_key_type FROM pg_index i JOIN sluice.shard_keys k ON relation = indrelid
+WHERE indisunique AND NOT indisexclusion AND k.attnum <> ALL (indkey[:indnkeyatts - 1]);
+
+CREATE FUNCTION pg_sluice.entries(key text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'pg_sluice.' || quote_ident('entries_' || key);
+
+CREATE VIEW sluice.key_entries AS SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pg_sluice') AND relkind = 'r' AND relname ^@ 'entries_';
+
+-- Entries are stored under this, so it must never change.
+CREATE FUNCTION pg_sluice.digest(value text) RETURNS uuid LANGUAGE sql STABLE
+  RETURN encode(substr(sha256(convert_to(value, 'UTF8')), 1, 16), 'hex')::uuid;
+
+-- Any role can set this. Notes that are hidden that way are not taken, and so stop the commit.
+CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT coalesce(nullif(sluice.backend_setting('sluice.key_round', true), '')::bigint, 0);
+$$;
+
+-- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
+CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text) RETURNS boolean LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+DECLARE
+  own CONSTANT xid8 := pg_current_xact_id();
+  this_round CONSTANT bigint := pg_sluice.round();
+  first CONSTANT boolean := NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = own AND round = this_round);
+BEGIN
+  IF first THEN
+    SET CONSTRAINTS pg_sluice.keys_checked DEFERRED;
+  END IF;
+  INSERT INTO pg_sluice.key_notes
+  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), sluice.text_hash(shard_key), change, left(shown, 8192));
+  RETURN false;
+END $$;
+
+-- Keeps a transaction from being prepared or committed while it has a note, whatever the gateway has planned.
+CREATE FUNCTION pg_sluice.require_checked() RETURNS trigger LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+DECLARE
+  stack text;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = NEW.xid AND round = NEW.round) THEN
+    RETURN NULL;
+  END IF;
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF strpos(stack, chr(10)) = 0 THEN
+    PERFORM sluice.refuse('the transaction has changed a unique key that was not checked across shards', 'Write the table with INSERT, UPDATE, DELETE, MERGE or COPY.');
+  END IF;
+  -- A function has run SET CONSTRAINTS in the middle of its statement.
+  SET CONSTRAINTS pg_sluice.keys_checked DEFERRED;
+  INSERT INTO pg_sluice.key_notes VALUES (NEW.xid, NEW.round, true);
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pg_sluice.key_notes'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER keys_checked AFTER INSERT ON pg_sluice.key_notes DEFERRABLE INITIALLY DEFERRED
+      FOR EACH ROW WHEN (NEW.guards) EXECUTE FUNCTION pg_sluice.require_checked();
+    ALTER TABLE pg_sluice.key_notes ENABLE ALWAYS TRIGGER keys_checked;
+    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = 'pg_sluice.key_notes'::regclass;
+  END IF;
+END $$;
+
+-- Returns what a statement's notes come to: first the values that rows have given up, and then those that they have got.
+-- A row of nulls ends a page that is not the last, and resume asks for the next.
+CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, claims boolean, shown text)
+  LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+DECLARE
+  own CONSTANT xid8 := pg_current_xact_id_if_assigned();
+  this_round CONSTANT bigint := pg_sluice.round();
+  rest refcursor := 'sluice key notes';
+  room integer := 256 * 1024;
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF NOT resume THEN
+    IF NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = own AND round = this_round) THEN
+      RETURN;
+    END IF;
+    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, change > 0, net.shown FROM (
+      SELECT n.key, n.digest, n.owner, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown
+      FROM pg_sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3
+    ) net, generate_series(1, abs(change)) ORDER BY change > 0, noted;
+  END IF;
+  LOOP
+    FETCH rest INTO key, digest, owner, claims, shown;
+    EXIT WHEN NOT FOUND;
+    RETURN NEXT;
+    room := room - 100 - coalesce(octet_length(shown), 0);
+    IF room < 0 THEN
+      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::boolean, NULL::text;
+      RETURN;
+    END IF;
+  END LOOP;
+  CLOSE rest;
+  DELETE FROM pg_sluice.key_notes WHERE xid = own AND round = this_round;
+  PERFORM set_config('sluice.key_round', (this_round + 1)::text, true);
+END $$;
+
+CREATE FUNCTION sluice.claim_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE format('INSERT INTO %s SELECT unnest($1), unnest($2)', pg_sluice.entries(key)) USING digests, owners;
+END $$;
+
+CREATE FUNCTION sluice.release_keys(key text, digests uuid[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  deletion CONSTANT text := format('DELETE FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key));
+  deleted bigint;
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE deletion USING digests;
+  GET DIAGNOSTICS deleted = ROW_COUNT;
+  IF deleted < cardinality(digests) THEN
+    -- Unlike DELETE, this waits for an entry that is being committed, and fails with 40001 for one that the snapshot hides.
+    EXECUTE format('INSERT INTO %s SELECT unnest($1), 0 ON CONFLICT DO NOTHING', pg_sluice.entries(key)) USING digests;
+    EXECUTE deletion USING digests;
+  END IF;
+END $$;
+
+-- The function of a key's triggers. Those for rows never come to call it. After TRUNCATE it marks the key as one to build again.
+CREATE FUNCTION pg_sluice.watch() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
+  RETURN NULL;
+END $$;
+
+-- A table's owner can rename these, so they go by their argument.
+CREATE VIEW sluice.key_triggers AS
+SELECT tgrelid, tgname, tgenabled, encode(rtrim(tgargs, '\x00'), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
+
+CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  t record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR t IN SELECT tgname, tgrelid::regclass AS relation FROM sluice.key_triggers WHERE key = id LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.relation);
+  END LOOP;
+  EXECUTE 'DROP TABLE IF EXISTS ' || pg_sluice.entries(id);
+END $$;
+
+-- Gives a key its triggers, with these conditions, and no entries. That locks the table against writers. It returns the table's size.
+-- Parsing the conditions runs no user's code, for a key that is not described as unfit.
+CREATE FUNCTION sluice.watch_key(target regclass, id text, on_insert text, on_update text, on_delete text, token bytea) RETURNS bigint
+  LANGUAGE plpgsql :PRIVILEGED SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
+DECLARE
+  t record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.forget_key(id, token);
+  FOR t IN SELECT format('Key_sluice_%s_%s', id, event) AS name, event, coalesce('FOR EACH ROW WHEN (' || condition || ')', '') AS scope
+    FROM (VALUES ('insert', on_insert), ('update', on_update), ('delete', on_delete), ('truncate', NULL)) AS e (event, condition)
+  LOOP
+    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s %s EXECUTE FUNCTION pg_sluice.watch(%L)', t.name, t.event, target, t.scope, id);
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target, t.name);
+    -- It must not stand in the way of ALTER COLUMN.
+    WITH hidden AS (UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = t.name RETURNING oid)
+    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE hidden) AND deptype = 'n';
+  END LOOP;
+  EXECUTE format('CREATE TABLE %s (digest uuid PRIMARY KEY, owner bigint NOT NULL) USING heap', pg_sluice.entries(id));
+  RETURN pg_relation_size(target);
+END $$;
+
+-- Notes the rows that a table has. The query gives an array for each, with the last three arguments of pg_sluice.note.
+CREATE FUNCTION sluice.note_rows(target regclass, id text, query text, token bytea) RETURNS void
+  LANGUAGE plpgsql :PRIVILEGED SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.open_stage(token);
+  PERFORM sluice.run_as_owner(target, format('INSERT INTO sluice.stage (line) %s; SELECT NULL', query), 'pg_catalog');
+  PERFORM count(pg_sluice.note(id, 1, v[1], v[2], v[3])) FROM (SELECT line::text[] FROM sluice.stage OFFSET 0) AS rows (v);
+  PERFORM sluice.close_stage(token);
+END $$;
+
+-- After a split, a key's index still has the other half's rows, whose values may have been given up since. So until those are
+-- deleted it lets duplicates pass, as the index of a deferred constraint does, and the entries alone find them.
+CREATE FUNCTION sluice.allow_for_strays() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_index i SET indimmediate = NOT strays FROM sluice.layout, sluice.global_indexes g
+  WHERE g.indexrelid = i.indexrelid AND i.indimmediate = strays;
+$$;
+
+-- Why the values of an index cannot be compared by their digests, or NULL. The gateway knows which types can.
+CREATE FUNCTION sluice.unfit_key(index oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT CASE
+    WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = index AND contype IN ('p', 'u') AND condeferrable) THEN 'is deferrable'
+    WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic) THEN 'has a collation that lets different strings be equal'
+    WHEN tree ~ ':varattno 0 ' THEN 'uses a whole row'
+    -- Its body can be replaced, and the entries would then never be found again.
+    WHEN EXISTS (SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid
+      JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')) THEN 'calls a function in SQL or PL/pgSQL'
+    -- Reading one may run a domain's check.
+    WHEN EXISTS (SELECT FROM regexp_matches(tree, ':consttype ([0-9]{5,10}) ', 'g') used JOIN pg_type t ON t.oid = used[1]::oid
+      JOIN pg_type part ON part.oid IN (t.oid, t.typelem) WHERE part.typtype NOT IN ('b', 'e')) THEN 'has a constant that is a row, a range or an array of a domain'
+  END FROM pg_index, concat(indexprs, indpred) AS tree WHERE indexrelid = index;
+$$;
+
+-- A key's id follows from all that decides its entries, and from no name. The gateway builds a key that has a new one.
+CREATE FUNCTION sluice.describe_global_keys(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', relname, 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
+      'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
+      'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A'))
+    ORDER BY NOT indisprimary, relname)
+  FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid, LATERAL (
+    SELECT jsonb_agg(jsonb_build_object('SQL', pg_get_indexdef(indexrelid, n + 1, false), 'Label', pg_get_indexdef(indexrelid, n + 1, true),
+        'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN (sluice.base_type(stored.atttypid, -1)).base::bigint END) ORDER BY n) AS parts,
+      string_agg(concat_ws(' ', indkey[n], typname, source.atttypid), ' ' ORDER BY n) AS columns
+    FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n] JOIN pg_type t ON t.oid = opcintype
+    JOIN pg_attribute stored ON (stored.attrelid, stored.attnum) = (indexrelid, n + 1)
+    LEFT JOIN pg_attribute source ON (source.attrelid, source.attnum) = (target, indkey[n])
+  ) p, LATERAL (
+    SELECT left(replace(pg_sluice.digest(concat_ws(';', target, shard_key_type, columns, indnullsnotdistinct,
+      regexp_replace(concat(indexprs, ';', indpred), ':(location|list_start|list_end) -?[0-9]+', '', 'g')))::text, '-', ''), 24) AS id
+  ) named
+  WHERE indrelid = target AND NOT (sluice.is_scaffold(relname) AND (relname ^@ 'sluice_building_' OR NOT indisvalid)));
+END $$;
+
+REVOKE EXECUTE ON FUNCTION sluice.allow_for_strays, sluice.unfit_key, sluice.describe_global_keys FROM PUBLIC;

@@ -1,0 +1,23 @@
+-- No role may use this schema, and dumps and tools pass over one whose name starts like this.
+SET LOCAL allow_system_table_mods = on;
+CREATE SCHEMA pg_sluice;
+SET LOCAL allow_system_table_mods = off;
+
+-- The values that a running statement has put into global keys, or taken out. No row of it is ever committed.
+CREATE TABLE pg_sluice.key_notes (
+  xid xid8 NOT NULL,
+  -- How often the transaction's notes had been taken before. It spares a long transaction its own dead rows.
+  round bigint NOT NULL,
+  -- Whether this note has the commit look for the others of its round.
+  guards boolean NOT NULL,
+  noted timestamptz,
+  key text,
+  digest uuid,
+  -- The hash of the row's shard key.
+  owner bigint,
+  -- 1 for a value that a row got, and -1 for one that it lost.
+  change smallint,
+  -- The value as an error may show it.
+  shown text
+) WITH (autovacuum_analyze_threshold = 2000000000);
+CREATE INDEX ON pg_sluice.key_notes (xid, round);

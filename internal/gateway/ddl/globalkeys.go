@@ -1,0 +1,133 @@
+package ddl
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// keepGlobalKeys follows a statement on all shards. It drops the entries of the global
+// keys that have gone, and makes those of the keys that are new or whose rows have changed unseen.
+func (c *change) keepGlobalKeys() error {
+	was, is := c.before.TableKeys(), c.after.TableKeys()
+	var gone []shardwire.Statement
+	for _, id := range slices.Sorted(maps.Keys(was)) {
+		if _, stays := is[id]; !stays {
+			gone = append(gone, globalkey.Forget(id))
+		}
+	}
+	stale := map[uint32][]catalog.TableKey{}
+	for _, id := range slices.Sorted(maps.Keys(is)) {
+		if k := is[id]; !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) {
+			stale[k.Table.OID] = append(stale[k.Table.OID], k)
+		}
+	}
+	if len(gone)+len(stale) == 0 {
+		return nil
+	}
+	c.narrow = false // it may take stronger locks than the statement did
+	if err := c.do(c.all(), gone...); err != nil {
+		return err
+	}
+	for _, table := range slices.Sorted(maps.Keys(stale)) {
+		if err := c.buildKeys(c.after.RelationByOID(table), stale[table]); err != nil {
+			return err
+		}
+	}
+	changes, err := c.ask(c.describe())
+	if err != nil {
+		return err
+	}
+	return c.learn(changes)
+}
+
+// rewrote reports whether the statement has made all of a table's rows anew, which fires no trigger.
+func (c *change) rewrote(r *catalog.Relation) bool {
+	return slices.ContainsFunc(c.notes.Commands, func(done command) bool {
+		return slices.ContainsFunc(done.Tables, func(t filledTable) bool { return t.OID == r.OID && t.Rewritten })
+	})
+}
+
+// mayHaveRewritten also covers the forms of ALTER TABLE that take no notes, such as SET EXPRESSION.
+func (c *change) mayHaveRewritten(r *catalog.Relation) bool {
+	old := c.before.RelationByOID(r.OID)
+	return c.rewrote(r) || c.Tree.GetAlterTableStmt() != nil && old != nil && old.Storage != r.Storage
+}
+
+// relabels reports whether the statement has renamed a value of an enum in k, whose entries go by the labels.
+func (c *change) relabels(k catalog.TableKey) bool {
+	return slices.ContainsFunc(k.Parts, func(p catalog.KeyPart) bool {
+		was, is := c.before.TypeByOID(p.Enum), c.after.TypeByOID(p.Enum)
+		return was != nil && is != nil && !keepsLabels(was, is)
+	})
+}
+
+func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
+	var watches, notes []shardwire.Statement
+	for _, k := range keys {
+		watch, err := globalkey.Watch(k)
+		if err != nil {
+			return err
+		}
+		note, err := globalkey.NoteRows(k)
+		if err != nil {
+			return err
+		}
+		watches, notes = append(watches, watch), append(notes, note)
+	}
+	replies, err := c.send(c.all(), watches...)
+	if err != nil {
+		return err
+	}
+	holders := slices.DeleteFunc(c.all(), func(shard int) bool { return replies[0][shard].value() == "0" })
+	if len(holders) == 0 {
+		return nil
+	}
+	if err := c.seeAllRows(r, holders); err != nil {
+		return err
+	}
+	if err := c.do(holders, notes...); err != nil {
+		return err
+	}
+	checker := globalkey.Checker{Catalog: c.after, Run: c.sendParts, Building: true}
+	return checker.Check(holders)
+}
+
+// seeAllRows is adoptRows, where the transaction's snapshot may lack some.
+func (c *change) seeAllRows(r *catalog.Relation, shards []int) error {
+	moved := c.newlySpread(r) && c.after.Shards > 1
+	if c.Options.Level != txn.RepeatableRead || moved || c.rewrote(r) {
+		return nil
+	}
+	if err := c.do(c.all(), privileged("begin_change", string(single), "")); err != nil {
+		return err
+	}
+	if err := c.adoptRows(r, shards); err != nil {
+		return err
+	}
+	return c.do(c.all(), privileged("end_change"))
+}
+
+// sendParts is globalkey.Checker.Run.
+func (c *change) sendParts(parts []txn.Statement) (messages [][]byte, err error) {
+	for i, s := range parts {
+		parts[i] = c.part(s.Statement, s.Shard, i > 0)
+	}
+	run, err := c.start(parts)
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	for i := range parts {
+		r, err := read(run, i)
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, r.messages)
+	}
+	return messages, run.Close()
+}

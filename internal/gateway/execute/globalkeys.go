@@ -1,0 +1,131 @@
+package execute
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+)
+
+// A statement that may change a global key runs by itself. Run.send notes the shards on which it writes, and keeps
+// the commit from going along. The statement ends with checkGlobalKeys, before the client gets any of its rows.
+
+// keyWrites follows such a statement.
+type keyWrites struct {
+	shards []int
+	result checked
+}
+
+func (w *keyWrites) add(parts []txn.Statement) {
+	for i := range parts {
+		if parts[i].Changes() && !slices.Contains(w.shards, parts[i].Shard) {
+			w.shards = append(w.shards, parts[i].Shard)
+		}
+	}
+}
+
+// checkGlobalKeys follows the last part of any statement that may write.
+func (r *Run) checkGlobalKeys() error {
+	if r.keyWrites == nil {
+		return nil
+	}
+	if err := r.endBatch(); err != nil {
+		return err
+	}
+	checker := globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel}
+	err := checker.Check(r.keyWrites.shards)
+	if errors.Is(err, txn.ErrStaleSchema) { // the statement has run, so it cannot just be planned again
+		return txn.RestartOutdated()
+	}
+	return err
+}
+
+// checked is a result that is kept back until the statement's keys have been checked.
+type checked struct {
+	run   *Run
+	inner result
+	// kept, once inner has been read, has its chunks, each after its length.
+	kept  *boundary.Queue
+	at    int64
+	chunk []byte
+	tag   []byte
+	err   error
+}
+
+const lengthSize = 4
+
+func (c *checked) Next() ([]byte, error) {
+	if c.kept == nil {
+		c.kept = c.run.env.Host.Stage()
+		c.err = c.runAndCheck()
+	}
+	for c.at < c.kept.Len() {
+		messages, err := c.nextChunk()
+		if c.err != nil {
+			messages = onlyNotices(messages)
+		}
+		if len(messages) > 0 || err != nil {
+			return messages, err
+		}
+	}
+	return nil, c.err
+}
+
+func (c *checked) appendTag(b []byte) []byte { return append(b, c.tag...) }
+
+func (c *checked) runAndCheck() error {
+	for {
+		messages, err := c.inner.Next()
+		if err != nil {
+			return err
+		}
+		if messages == nil {
+			c.tag = c.inner.appendTag(nil)
+			return c.run.checkGlobalKeys()
+		}
+		c.chunk = append(binary.BigEndian.AppendUint32(c.chunk[:0], uint32(len(messages))), messages...)
+		if err := c.kept.Append(c.chunk); err != nil {
+			c.drop()
+			return err
+		}
+	}
+}
+
+func (c *checked) nextChunk() ([]byte, error) {
+	if err := c.read(lengthSize); err != nil {
+		return nil, err
+	}
+	if err := c.read(int(binary.BigEndian.Uint32(c.chunk))); err != nil {
+		return nil, err
+	}
+	return c.chunk, nil
+}
+
+func (c *checked) read(size int) error {
+	c.chunk = slices.Grow(c.chunk[:0], size)[:size]
+	_, err := c.kept.ReadAt(c.chunk, c.at)
+	c.at += int64(size)
+	return err
+}
+
+// drop gives what is kept back to the gateway's budget.
+func (c *checked) drop() {
+	if c.kept != nil {
+		c.kept.Truncate(0)
+	}
+}
+
+// onlyNotices drops, in place, what PostgreSQL would not have sent before an error.
+func onlyNotices(messages []byte) []byte {
+	kept := messages[:0]
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() == noticeResponse {
+			kept = append(kept, m...)
+		}
+	}
+	return kept
+}

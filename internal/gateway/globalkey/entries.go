@@ -1,0 +1,75 @@
+package globalkey
+
+import (
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// digestType is that of the column by which entries are spread.
+var digestType = shardkey.Type{OID: pgtype.UUIDOID, Modifier: -1}
+
+// change names the entries of one key that a shard is to insert, or to delete.
+type change struct {
+	shard  int
+	key    catalog.TableKey
+	claims bool
+}
+
+type entries struct {
+	digests, owners []string
+	keys            shardwire.Keys
+}
+
+// write changes the entries of some notes, of which those that claim come last.
+func (c *Checker) write(notes []note) error {
+	var changes []change
+	byChange := map[change]*entries{}
+	for _, n := range notes {
+		hash, ok := digestType.Hash(shardkey.Value{Data: []byte(n.digest)})
+		if !ok {
+			return errMalformed
+		}
+		to := change{c.Catalog.Ranges.Shard(hash), n.key, n.claims}
+		e := byChange[to]
+		if e == nil {
+			e = new(entries)
+			byChange[to], changes = e, append(changes, to)
+		}
+		e.digests, e.owners = append(e.digests, n.digest), append(e.owners, n.owner)
+		e.keys.Add(shardwire.Keys{Hashes: []uint64{hash}})
+	}
+	if changes == nil {
+		return nil
+	}
+	parts := make([]txn.Statement, len(changes))
+	for i, to := range changes {
+		parts[i] = c.part(to, byChange[to])
+	}
+	if _, err := c.Run(parts); err != nil {
+		return c.explain(err, notes)
+	}
+	return nil
+}
+
+// part tells the shard's ledger of entries as if they were rows of the user's table, with their digests as shard keys.
+func (c *Checker) part(to change, e *entries) (s txn.Statement) {
+	table := c.Catalog.Roots(to.key.Table.OID)
+	if to.claims {
+		s = call(to.shard, "claim_keys", to.key.ID, arrayOf(e.digests), arrayOf(e.owners))
+		s.Access.Seizes = table
+	} else {
+		s = call(to.shard, "release_keys", to.key.ID, arrayOf(e.digests))
+		// Like the check of a foreign key, it has to wait for the commit that adds what it looks for.
+		s.Access.Removes, s.Access.Refers = table, table
+	}
+	s.Access.Writes, s.Access.Keys = table, e.keys
+	return s
+}
+
+func arrayOf(elements []string) string { return "{" + strings.Join(elements, ",") + "}" }
