@@ -32,30 +32,30 @@ type Checkpoint struct {
 
 // JudgeRead takes a page that PostgreSQL is reading into its shared memory, and so has written since its last record.
 // Content is shorter than a page if the file ends there.
-func (l *Ledger) JudgeRead(f File, page int, content []byte, redo wal.LSN) *Loss {
+func (s *Set) JudgeRead(f File, page int, content []byte, redo wal.LSN) *Loss {
 	if len(content) < PageSize {
 		if f.kind == relationData {
-			return l.JudgeLength(f, page)
+			return s.JudgeLength(f, page)
 		}
 		content = zeroPage[:]
 	}
 	switch f.kind {
 	case relationData:
-		return l.judgeData(f, page, content)
+		return s.judgeData(f, page, content)
 	case visibilityMap:
-		return l.judgeMap(f, page, content)
+		return s.judgeMap(f, page, content)
 	default:
-		return l.judgeEntries(f, page, content, redo)
+		return s.judgeEntries(f, page, content, redo)
 	}
 }
 
 // judgeData leaves an unreadable page to PostgreSQL.
-func (l *Ledger) judgeData(f File, page int, content Page) *Loss {
-	known := l.tables[relationOf(f)].bound(f.Block(page))
+func (s *Set) judgeData(f File, page int, content Page) *Loss {
+	known := s.tables[relationOf(f)].bound(f.Block(page))
 	switch {
-	case known != 0 && l.lacksHalf(content):
+	case known != 0 && s.lacksHalf(content):
 		return &Loss{File: f, Page: page, how: "ends in zeros"}
-	case known.allows(content) || !content.IsReadable(f.Block(page), l.HasChecksums):
+	case known.allows(content) || !content.IsReadable(f.Block(page), s.HasChecksums):
 		return nil
 	case content.isNew():
 		return &Loss{File: f, Page: page, how: "is zeros"}
@@ -64,11 +64,11 @@ func (l *Ledger) judgeData(f File, page int, content Page) *Loss {
 }
 
 // lacksHalf stands in for a checksum where there is none, for the one loss of a sector that PostgreSQL would then accept.
-func (l *Ledger) lacksHalf(content Page) bool { return !l.HasChecksums && content.pointsIntoZeros() }
+func (s *Set) lacksHalf(content Page) bool { return !s.HasChecksums && content.pointsIntoZeros() }
 
 // judgeMap looks for a bit that a record has cleared. Zeros are always right there, and PostgreSQL takes an unreadable page for those.
-func (l *Ledger) judgeMap(f File, page int, content Page) *Loss {
-	t, first := l.tables[relationOf(f)], f.Block(page)*MappedPages
+func (s *Set) judgeMap(f File, page int, content Page) *Loss {
+	t, first := s.tables[relationOf(f)], f.Block(page)*MappedPages
 	if t == nil {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (l *Ledger) judgeMap(f File, page int, content Page) *Loss {
 			if outdated := visible && known&hidden != 0 || frozen && known&thawed != 0; !outdated {
 				continue
 			}
-			if !content.IsReadable(f.Block(page), l.HasChecksums) {
+			if !content.IsReadable(f.Block(page), s.HasChecksums) {
 				return nil
 			}
 			return &Loss{File: f, Page: page, how: fmt.Sprint("is outdated for block ", block)}
@@ -91,8 +91,8 @@ func (l *Ledger) judgeMap(f File, page int, content Page) *Loss {
 }
 
 // LeastPages returns how long a relation's file must be. It is zero for any other file.
-func (l *Ledger) LeastPages(f File) int {
-	t := l.tables[relationOf(f)]
+func (s *Set) LeastPages(f File) int {
+	t := s.tables[relationOf(f)]
 	if t == nil || f.kind != relationData {
 		return 0
 	}
@@ -100,70 +100,70 @@ func (l *Ledger) LeastPages(f File) int {
 }
 
 // JudgeLength takes how many pages a file had after the last record that was noted.
-func (l *Ledger) JudgeLength(f File, pages int) *Loss {
-	if pages < l.LeastPages(f) {
+func (s *Set) JudgeLength(f File, pages int) *Loss {
+	if pages < s.LeastPages(f) {
 		return &Loss{File: f, Page: pages, how: "has been cut off"}
 	}
 	return nil
 }
 
 // LearnLength takes the same. From then on the file must keep the pages that were logged before they were written.
-func (l *Ledger) LearnLength(f File, pages int) {
-	if t := l.tables[relationOf(f)]; t != nil && f.kind == relationData && pages > 0 {
-		l.lengthen(t, min(t.reach, f.Block(pages)))
+func (s *Set) LearnLength(f File, pages int) {
+	if t := s.tables[relationOf(f)]; t != nil && f.kind == relationData && pages > 0 {
+		s.lengthen(t, min(t.reach, f.Block(pages)))
 	}
 }
 
 // JudgeStored takes a readable page that was read beside PostgreSQL, after a checkpoint had finished and after the last record that was noted.
 // Its later changes may be in shared memory only.
-func (l *Ledger) JudgeStored(f File, page int, content []byte, redo wal.LSN) *Loss {
+func (s *Set) JudgeStored(f File, page int, content []byte, redo wal.LSN) *Loss {
 	var isStored bool
 	switch f.kind {
 	case relationData:
-		known := l.tables[relationOf(f)].bound(f.Block(page))
+		known := s.tables[relationOf(f)].bound(f.Block(page))
 		isStored = known.isSettled(redo) || known&seen != 0
 	case commitLog, multiOffsets, multiMembers:
-		isStored = l.lastChange(f, page) <= redo
+		isStored = s.lastChange(f, page) <= redo
 	default:
 	}
 	if !isStored {
 		return nil
 	}
-	return l.JudgeRead(f, page, content, redo)
+	return s.JudgeRead(f, page, content, redo)
 }
 
 // Learn takes a page that has passed JudgeStored, and is not an unlogged relation's. That gives bounds to what is older than the WAL that was noted.
-func (l *Ledger) Learn(f File, page int, content Page, c Checkpoint) {
-	if l.began > c.Redo || f.kind == visibilityMap || f.kind == parentLog {
+func (s *Set) Learn(f File, page int, content Page, c Checkpoint) {
+	if s.began > c.Redo || f.kind == visibilityMap || f.kind == parentLog {
 		return
 	}
 	if f.kind.isLog() {
-		if l.lastChange(f, page) <= c.Redo {
-			l.learnEntries(f, page, content, c)
+		if s.lastChange(f, page) <= c.Redo {
+			s.learnEntries(f, page, content, c)
 		}
 		return
 	}
-	t, block := l.table(relationOf(f)), f.Block(page)
+	t, block := s.table(relationOf(f)), f.Block(page)
 	// PostgreSQL logs a truncation before it does that, and only a checkpoint shows that it is done.
 	isSettled := content.HasPosition() && content.Position() <= c.Redo && t.cut < c.Redo
 	switch known := t.bound(block); {
 	case !known.isSettled(c.Redo):
-		if content.Position() >= known.position() && !l.lacksHalf(content) {
-			l.set(t, block, uint64(known|seen))
+		if content.Position() >= known.position() && !s.lacksHalf(content) {
+			s.put(t, block, uint64(known|seen))
 		}
 	case isSettled && (known == 0 || known&grades == written):
 		if content.holdsRows() {
 			known |= inUse
 		}
-		l.set(t, block, uint64(boundAt(content.Position(), learned)|known&flags))
-		l.lengthen(t, block+1)
+		s.put(t, block, uint64(boundAt(content.Position(), learned)|known&flags))
+		s.lengthen(t, block+1)
 	}
 }
 
 // SettledPages returns, by file, the relations' pages that a checkpoint with this redo point has put on the disk.
-func (l *Ledger) SettledPages(redo wal.LSN) map[File][]int {
+func (s *Set) SettledPages(redo wal.LSN) map[File][]int {
 	pages := map[File][]int{}
-	for key, t := range l.tables {
+	for key, t := range s.tables {
 		for block := 0; !key.kind.isLog() && block < t.length; block++ {
 			if b := t.bound(block); b != 0 && b.isSettled(redo) {
 				key.segment = uint32(block / filePages)
@@ -175,7 +175,7 @@ func (l *Ledger) SettledPages(redo wal.LSN) map[File][]int {
 }
 
 // Reaches reports whether a relation has had pages logged in a file or after it.
-func (l *Ledger) Reaches(f File) bool {
-	t := l.tables[relationOf(f)]
+func (s *Set) Reaches(f File) bool {
+	t := s.tables[relationOf(f)]
 	return t != nil && f.HasLength() && t.reach > f.Block(0)
 }

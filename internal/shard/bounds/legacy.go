@@ -2,7 +2,7 @@ package bounds
 
 import "github.com/sluicedb/sluice/internal/wal"
 
-// Notes are what release 0.3.0 stored in place of a Ledger, as gobs.
+// Notes are what release 0.3.0 stored in place of a Set, as gobs.
 type Notes struct {
 	At     wal.Position
 	Writes struct {
@@ -22,22 +22,22 @@ type notedChunk struct {
 	Exact   uint64
 }
 
-// Ledger returns what the notes say. It needs a RollBack, as a loaded one does.
-func (n *Notes) Ledger(server Server) *Ledger {
-	l := New(server, 0)
-	l.Unfinished = n.Writes.Unfinished
+// Set returns what the notes say. It needs a RollBack, as a loaded one does.
+func (n *Notes) Set(server Server) *Set {
+	s := New(server, 0)
+	s.Unfinished = n.Writes.Unfinished
 	for name, relation := range n.Writes.Relations {
 		key, ok := keyOf(name)
 		for number := 0; ok && number < len(relation.Chunks); number++ {
 			for page := range 64 {
-				l.set(l.table(key), number*64+page, uint64(relation.Chunks[number].bound(page, n.Writes.Redo)))
+				s.put(s.table(key), number*64+page, uint64(relation.Chunks[number].bound(page, n.Writes.Redo)))
 			}
 		}
 	}
-	for _, t := range l.tables {
+	for _, t := range s.tables {
 		t.length = t.reach
 	}
-	return l
+	return s
 }
 
 func (c *notedChunk) bound(page int, redo wal.LSN) (b bound) {

@@ -54,38 +54,38 @@ func (m multiXact) eachEntry(visit func(k kind, entry uint32)) {
 }
 
 // require takes an entry that is set by the time of a record.
-func (l *Ledger) require(k kind, entry uint32, r *wal.Record) {
+func (s *Set) require(k kind, entry uint32, r *wal.Record) {
 	file, first := k.locate(entry / k.entries())
-	t, bit := l.table(file), int(entry%k.entries())
-	l.set(t, first, max(t.word(first), uint64(r.End)))
-	l.set(t, first+1+bit/64, t.word(first+1+bit/64)|1<<(bit%64))
+	t, bit := s.table(file), int(entry%k.entries())
+	s.put(t, first, max(t.word(first), uint64(r.End)))
+	s.put(t, first+1+bit/64, t.word(first+1+bit/64)|1<<(bit%64))
 }
 
-func (l *Ledger) waive(k kind, entry uint32) {
+func (s *Set) waive(k kind, entry uint32) {
 	file, first := k.locate(entry / k.entries())
-	if t, bit := l.tables[file], int(entry%k.entries()); t != nil {
-		l.set(t, first+1+bit/64, t.word(first+1+bit/64)&^(1<<(bit%64)))
+	if t, bit := s.tables[file], int(entry%k.entries()); t != nil {
+		s.put(t, first+1+bit/64, t.word(first+1+bit/64)&^(1<<(bit%64)))
 	}
 }
 
-func (l *Ledger) noteEntries(r *wal.Record, replayed bool) {
-	require := func(k kind, entry uint32) { l.require(k, entry, r) }
-	if m, ok := l.creating[r.Xid]; ok {
+func (s *Set) noteEntries(r *wal.Record, replayed bool) {
+	require := func(k kind, entry uint32) { s.require(k, entry, r) }
+	if m, ok := s.creating[r.Xid]; ok {
 		m.eachEntry(require)
-		delete(l.creating, r.Xid)
+		delete(s.creating, r.Xid)
 	}
 	if m, ok := createdBy(r); ok && r.Xid != 0 { // vacuum's are left to Learn
-		l.creating[r.Xid] = m
+		s.creating[r.Xid] = m
 	} else if r.Commits() {
-		e := r.Ending(l.Version)
+		e := r.Ending(s.Version)
 		e.EachXid(func(xid uint32) { require(commitLog, xid) })
 		if !replayed {
-			l.ending.Add(e.Xid)
-			e.EachChild(l.endingChildren.Add)
+			s.ending.Add(e.Xid)
+			e.EachChild(s.endingChildren.Add)
 			e.EachChild(func(xid uint32) { require(parentLog, xid) })
 		}
 	} else if running, ok := r.Running(); ok {
-		l.land(running)
+		s.land(running)
 	}
 }
 
@@ -109,16 +109,16 @@ func (f *inFlight) NoteRunning(next uint32, running []uint32) {
 	f.endingChildren.RemoveBefore(next) // each follows its parent
 }
 
-func (l *Ledger) foreseeEntries(r *wal.Record) {
+func (s *Set) foreseeEntries(r *wal.Record) {
 	if m, ok := createdBy(r); ok {
-		m.eachEntry(l.waive)
+		m.eachEntry(s.waive)
 	} else if r.Commits() {
-		r.Ending(l.Version).EachXid(func(xid uint32) { l.waive(commitLog, xid) })
+		r.Ending(s.Version).EachXid(func(xid uint32) { s.waive(commitLog, xid) })
 	}
 }
 
 // noteZeroing takes the record that begins a log's page. That page's entries had other owners before their numbers wrapped around.
-func (l *Ledger) noteZeroing(r *wal.Record) {
+func (s *Set) noteZeroing(r *wal.Record) {
 	const zeroPage, zeroMembersPage = 0x00, 0x10
 	var k kind
 	switch {
@@ -135,30 +135,30 @@ func (l *Ledger) noteZeroing(r *wal.Record) {
 	if len(r.Data) >= 8 { // since 17
 		page = uint32(order.Uint64(r.Data))
 	}
-	l.zero(k, page, r.End)
+	s.zero(k, page, r.End)
 	if k == commitLog { // the parents' pages begin without a record
 		parentPages := commitLog.entries() / parentLog.entries()
 		for i := range parentPages {
-			l.zero(parentLog, page*parentPages+i, r.End)
+			s.zero(parentLog, page*parentPages+i, r.End)
 		}
 	}
 }
 
-func (l *Ledger) zero(k kind, page uint32, at wal.LSN) {
+func (s *Set) zero(k kind, page uint32, at wal.LSN) {
 	file, first := k.locate(page)
-	t := l.table(file)
-	l.set(t, first, uint64(at))
+	t := s.table(file)
+	s.put(t, first, uint64(at))
 	for i := 1; i < k.stride(); i++ {
-		l.set(t, first+i, 0)
+		s.put(t, first+i, 0)
 	}
 }
 
 // Abandon forgets the logs' pages that rest on records after a position, which replay will never meet.
-func (l *Ledger) Abandon(after wal.LSN) {
-	for file, t := range l.tables {
+func (s *Set) Abandon(after wal.LSN) {
+	for file, t := range s.tables {
 		for page := 0; file.kind.isLog() && page < logPages; page++ {
 			if wal.LSN(t.word(page*file.kind.stride())) > after {
-				l.zero(file.kind, file.segment*logPages+uint32(page), after)
+				s.zero(file.kind, file.segment*logPages+uint32(page), after)
 			}
 		}
 	}
@@ -193,12 +193,12 @@ func (f File) entry(page, word int, mask uint64) uint32 {
 }
 
 // lastChange returns the end of the last record that concerned a log's page.
-func (l *Ledger) lastChange(f File, page int) wal.LSN {
-	return wal.LSN(l.tables[f].word(page * f.kind.stride()))
+func (s *Set) lastChange(f File, page int) wal.LSN {
+	return wal.LSN(s.tables[f].word(page * f.kind.stride()))
 }
 
-func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss *Loss) {
-	t, first, changed := l.tables[f], page*f.kind.stride()+1, l.lastChange(f, page)
+func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss *Loss) {
+	t, first, changed := s.tables[f], page*f.kind.stride()+1, s.lastChange(f, page)
 	// A checkpoint waits for the commits that were logged before it.
 	mayBeEnding := f.kind == commitLog && changed > redo
 	for word := range f.kind.stride() - 1 {
@@ -211,7 +211,7 @@ func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) (l
 				loss = &Loss{File: f, Page: page, RestsOn: changed, how: "lacks an entry"}
 			}
 			xid := f.entry(page, word, missing)
-			if loss.MayBeEnding = mayBeEnding && (l.ending.Has(xid) || l.endingChildren.Has(xid)); !loss.MayBeEnding {
+			if loss.MayBeEnding = mayBeEnding && (s.ending.Has(xid) || s.endingChildren.Has(xid)); !loss.MayBeEnding {
 				return loss
 			}
 		}
@@ -220,9 +220,9 @@ func (l *Ledger) judgeEntries(f File, page int, content []byte, redo wal.LSN) (l
 }
 
 // learnEntries leaves out those that were given out after the checkpoint, since a promotion clears them with no record.
-func (l *Ledger) learnEntries(f File, page int, content []byte, c Checkpoint) {
+func (s *Set) learnEntries(f File, page int, content []byte, c Checkpoint) {
 	next := [...]uint32{commitLog: c.NextXid, multiOffsets: c.NextMultiXact, multiMembers: c.NextMember}[f.kind]
-	t, first := l.table(f), page*f.kind.stride()+1
+	t, first := s.table(f), page*f.kind.stride()+1
 	for word := range f.kind.stride() - 1 {
 		known := t.word(first + word)
 		for found := f.kind.present(content, word) &^ known; found != 0; found &= found - 1 {
@@ -230,6 +230,6 @@ func (l *Ledger) learnEntries(f File, page int, content []byte, c Checkpoint) {
 				known |= found & -found
 			}
 		}
-		l.set(t, first+word, known)
+		s.put(t, first+word, known)
 	}
 }

@@ -32,8 +32,8 @@ func fills(r *wal.Record) bool {
 }
 
 // vacuums reports whether a record may free line pointers.
-func (l *Ledger) vacuums(r *wal.Record) bool {
-	return isHeap2(r, heapVacuum) || isHeap2(r, heapVacuumSince17) && l.Version >= 17
+func (s *Set) vacuums(r *wal.Record) bool {
+	return isHeap2(r, heapVacuum) || isHeap2(r, heapVacuumSince17) && s.Version >= 17
 }
 
 func unlinks(r *wal.Record, b *wal.Block) bool {
@@ -123,63 +123,63 @@ func clearedBy(r *wal.Record, b *wal.Block) bound {
 }
 
 // Note takes the next record that PostgreSQL has replayed, or else written.
-func (l *Ledger) Note(r *wal.Record, replayed bool) {
-	l.Unfinished.note(r, l.Version)
-	l.noteRemovals(r)
-	l.noteEntries(r, replayed)
+func (s *Set) Note(r *wal.Record, replayed bool) {
+	s.Unfinished.note(r, s.Version)
+	s.noteRemovals(r)
+	s.noteEntries(r, replayed)
 	for i := range r.Blocks {
 		b := &r.Blocks[i]
 		if key, ok := keyOf(b.Relation); ok && b.Fork == 0 {
-			t, block := l.table(key), int(b.Number)
-			after := l.after(r, b, t.bound(block))
-			l.set(t, block, uint64(after))
-			l.noteLength(r, t, block+1, gradeOf(r, b), replayed)
+			t, block := s.table(key), int(b.Number)
+			after := s.after(r, b, t.bound(block))
+			s.put(t, block, uint64(after))
+			s.noteLength(r, t, block+1, gradeOf(r, b), replayed)
 		}
 	}
-	l.noteBuilt(r)
+	s.noteBuilt(r)
 	// A database's copy has unused pages that no record unlinks.
 	if r.Manager == wal.BTreeManager && r.Info == reusesPage && len(r.Data) >= 16 {
 		key, ok := keyOf(wal.RelationAt(r.Data))
-		if t, block := l.tables[key], int(order.Uint32(r.Data[12:])); ok && t.bound(block) != 0 {
-			l.set(t, block, uint64(boundAt(t.bound(block).position(), written)))
+		if t, block := s.tables[key], int(order.Uint32(r.Data[12:])); ok && t.bound(block) != 0 {
+			s.put(t, block, uint64(boundAt(t.bound(block).position(), written)))
 		}
 	}
 }
 
-func (l *Ledger) noteLength(r *wal.Record, t *table, pages int, grade bound, replayed bool) {
+func (s *Set) noteLength(r *wal.Record, t *table, pages int, grade bound, replayed bool) {
 	switch {
 	case grade == 0 || pages > t.reach:
 	case grade.isBuffered() || replayed:
-		l.lengthen(t, pages)
+		s.lengthen(t, pages)
 	case r.Xid != 0 && pages > t.length:
-		if l.building[r.Xid] == nil {
-			l.building[r.Xid] = map[File]int{}
+		if s.building[r.Xid] == nil {
+			s.building[r.Xid] = map[File]int{}
 		}
-		l.building[r.Xid][t.file] = max(l.building[r.Xid][t.file], pages)
+		s.building[r.Xid][t.file] = max(s.building[r.Xid][t.file], pages)
 	}
 }
 
 // noteBuilt takes the end of a transaction. Unless that has failed, it has written all the pages that it has logged.
-func (l *Ledger) noteBuilt(r *wal.Record) {
+func (s *Set) noteBuilt(r *wal.Record) {
 	built := func(xid uint32) {
-		for key, pages := range l.building[xid] {
-			if t := l.tables[key]; t != nil && !r.Aborts() {
-				l.lengthen(t, min(pages, t.reach))
+		for key, pages := range s.building[xid] {
+			if t := s.tables[key]; t != nil && !r.Aborts() {
+				s.lengthen(t, min(pages, t.reach))
 			}
 		}
-		delete(l.building, xid)
+		delete(s.building, xid)
 	}
 	switch {
-	case len(l.building) == 0:
+	case len(s.building) == 0:
 	case r.Prepares():
 		wal.EachPrepared(r.Data, built)
 	case r.Commits() || r.Aborts():
-		r.Ending(l.Version).EachXid(built)
+		r.Ending(s.Version).EachXid(built)
 	}
 }
 
 // after returns the bound with which a record leaves a page.
-func (l *Ledger) after(r *wal.Record, b *wal.Block, before bound) bound {
+func (s *Set) after(r *wal.Record, b *wal.Block, before bound) bound {
 	grade, kept := gradeOf(r, b), before&flags&^seen
 	switch {
 	case grade == 0:
@@ -187,13 +187,13 @@ func (l *Ledger) after(r *wal.Record, b *wal.Block, before bound) bound {
 	case isHeap2(r, heapVisible):
 		// Vacuum writes the page, and so its new position, only if it has had to set the flag there.
 		const allVisible = 1
-		if setsFlag := before&unmarked != 0 && dataByte(r, 4)&allVisible != 0; !setsFlag || !l.DatesVisible {
+		if setsFlag := before&unmarked != 0 && dataByte(r, 4)&allVisible != 0; !setsFlag || !s.DatesVisible {
 			return before &^ (hidden | thawed | unmarked)
 		}
 		kept &= inUse
 	case fills(r):
 		kept |= inUse | unmarked
-	case l.vacuums(r):
+	case s.vacuums(r):
 		kept &^= inUse
 	case grade != exact:
 		kept = 0
@@ -204,10 +204,10 @@ func (l *Ledger) after(r *wal.Record, b *wal.Block, before bound) bound {
 }
 
 // noteRemovals forgets the pages that a record takes away.
-func (l *Ledger) noteRemovals(r *wal.Record) {
+func (s *Set) noteRemovals(r *wal.Record) {
 	cut := func(name wal.Relation, kept uint32) {
 		if key, ok := keyOf(name); ok {
-			l.cut(key, int(kept), r.Start)
+			s.cut(key, int(kept), r.Start)
 		}
 	}
 	if name, ok := r.Creation(); ok { // its number may have been another's
@@ -215,50 +215,50 @@ func (l *Ledger) noteRemovals(r *wal.Record) {
 	} else if name, kept, ok := r.Truncation(); ok {
 		cut(name, kept)
 	} else if r.Commits() || r.Aborts() {
-		r.Ending(l.Version).EachDropped(func(name wal.Relation) { cut(name, 0) })
+		r.Ending(s.Version).EachDropped(func(name wal.Relation) { cut(name, 0) })
 	} else if r.Manager == wal.DatabaseManager { // which makes or removes files without naming them
 		database := new(wal.Words(r.Data)).Next()
-		for key := range l.tables {
+		for key := range s.tables {
 			if !key.kind.isLog() && key.database == database {
-				l.cut(key, 0, r.Start)
+				s.cut(key, 0, r.Start)
 			}
 		}
 	}
-	l.noteZeroing(r)
+	s.noteZeroing(r)
 }
 
 // Foresee takes a record that is still to be noted, at a start or since a page has failed its bound. After a crash the files
-// may be ahead of replay, and replay is always a little ahead of the Ledger. So it drops what the record may have undone already,
+// may be ahead of replay, and replay is always a little ahead of the Set. So it drops what the record may have undone already,
 // what replay has yet to do again, and the bound of the suspected page if there is one and the record replaces it.
-func (l *Ledger) Foresee(r *wal.Record, suspected *Loss) {
-	l.noteRemovals(r)
-	l.foreseeEntries(r)
+func (s *Set) Foresee(r *wal.Record, suspected *Loss) {
+	s.noteRemovals(r)
+	s.foreseeEntries(r)
 	for i := range r.Blocks {
 		b := &r.Blocks[i]
 		key, ok := keyOf(b.Relation)
-		t, block := l.tables[key], int(b.Number)
+		t, block := s.tables[key], int(b.Number)
 		if !ok || b.Fork != 0 || t == nil {
 			continue
 		}
 		if gradeOf(r, b) == imaged {
-			l.foreseeBuild(t)
+			s.foreseeBuild(t)
 		}
 		if (b.Restored || b.Anew) && suspected.is(b) {
-			l.set(t, block, 0)
+			s.put(t, block, 0)
 		} else if isHeap2(r, heapVisible) {
-			l.set(t, block, uint64(t.bound(block)&^(hidden|thawed)))
+			s.put(t, block, uint64(t.bound(block)&^(hidden|thawed)))
 		}
 	}
 }
 
 // foreseeBuild keeps a relation's length to the pages that went through the buffers. A build syncs the others only at its end.
-func (l *Ledger) foreseeBuild(t *table) {
+func (s *Set) foreseeBuild(t *table) {
 	before := t.length
 	for t.length > 0 && !t.bound(t.length-1).isBuffered() {
 		t.length--
 	}
 	if t.length != before {
-		l.noteResized(t.file, keepsAll)
+		s.noteResized(t.file, keepsAll)
 	}
 }
 
@@ -269,7 +269,7 @@ func allocates(r *wal.Record, b *wal.Block) bool {
 
 // JudgeRecord returns a page that a primary's next record shows to have been lost: one that it takes for
 // emptier or older than earlier records have left it. That is all the protection there is where reads cannot be judged.
-func (l *Ledger) JudgeRecord(r *wal.Record) *Loss {
+func (s *Set) JudgeRecord(r *wal.Record) *Loss {
 	lost := func(name wal.Relation, block uint32) *Loss {
 		file, page := FileOf(name, block)
 		return &Loss{File: file, Page: page, how: "was lost, as its write at " + r.Start.String() + " shows"}
@@ -277,7 +277,7 @@ func (l *Ledger) JudgeRecord(r *wal.Record) *Loss {
 	// Vacuum cuts off only pages without line pointers. TRUNCATE may empty a new table in place.
 	if name, kept, ok := r.Truncation(); ok && kept > 0 {
 		key, ok := keyOf(name)
-		for t, block := l.tables[key], int(kept); ok && t != nil && block < t.reach; block++ {
+		for t, block := s.tables[key], int(kept); ok && t != nil && block < t.reach; block++ {
 			if t.bound(block)&inUse != 0 {
 				return lost(name, uint32(block))
 			}
@@ -289,7 +289,7 @@ func (l *Ledger) JudgeRecord(r *wal.Record) *Loss {
 		if !ok || b.Fork != 0 || !b.Anew && !b.Restored {
 			continue
 		}
-		known := l.tables[key].bound(int(b.Number))
+		known := s.tables[key].bound(int(b.Number))
 		refills := b.Anew && fills(r) && known&inUse != 0
 		reallocates := allocates(r, b) && (known&inUse != 0 || known&grades == imaged)
 		if refills || reallocates || showsOlderImage(r, b, known) {

@@ -13,7 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// A Ledger is stored as a journal of its changes, so saving costs no more than what has changed. The journal is a
+// A Set is stored as a journal of its changes, so saving costs no more than what has changed. The journal is a
 // sequence of frames, each with a length and a checksum that also covers all frames before. A frame holds operations,
 // which are varints. The state is whole only at the end of a frame that has a mark, and any such prefix of a journal is one.
 
@@ -67,74 +67,74 @@ func (c *changes) noteResized(file File, kept int) {
 }
 
 // Size returns about how many bytes a new journal would take.
-func (l *Ledger) Size() (size int64) {
-	for _, t := range l.tables {
+func (s *Set) Size() (size int64) {
+	for _, t := range s.tables {
 		size += 32 + 8*int64(min(t.reach, len(t.chunks)*chunkWords))
 	}
 	return size
 }
 
 // BeginJournal makes the next frames begin a new journal, which holds everything.
-func (l *Ledger) BeginJournal() {
-	l.changes = newChanges()
-	for file, t := range l.tables {
-		l.noteResized(file, keepsAll)
-		l.unwritten = append(l.unwritten, place{file, (t.reach + chunkWords - 1) / chunkWords})
+func (s *Set) BeginJournal() {
+	s.changes = newChanges()
+	for file, t := range s.tables {
+		s.noteResized(file, keepsAll)
+		s.unwritten = append(s.unwritten, place{file, (t.reach + chunkWords - 1) / chunkWords})
 	}
 }
 
-// AppendFrame appends the journal's next frame. The Ledger may change between two calls. Whole says that the
+// AppendFrame appends the journal's next frame. The Set may change between two calls. Whole says that the
 // journal then holds all of it, as of the given position.
-func (l *Ledger) AppendFrame(out []byte, at Marks) (_ []byte, whole bool) {
+func (s *Set) AppendFrame(out []byte, at Marks) (_ []byte, whole bool) {
 	start := len(out)
 	e := encoder(append(out, make([]byte, frameHeader)...))
-	for file, kept := range l.resized {
+	for file, kept := range s.resized {
 		length := 0
-		if t := l.tables[file]; t != nil {
+		if t := s.tables[file]; t != nil {
 			length = t.length
 		}
 		e.put(opResize)
 		e.putFile(file)
 		e.put(uint64(kept), uint64(length))
 	}
-	clear(l.resized)
+	clear(s.resized)
 	room := frameChunks
-	for ; room > 0 && len(l.unwritten) > 0; room-- {
-		last := &l.unwritten[len(l.unwritten)-1]
+	for ; room > 0 && len(s.unwritten) > 0; room-- {
+		last := &s.unwritten[len(s.unwritten)-1]
 		if last.number--; last.number < 0 {
-			l.unwritten = l.unwritten[:len(l.unwritten)-1]
+			s.unwritten = s.unwritten[:len(s.unwritten)-1]
 		} else {
-			l.putChunk(&e, *last, true)
+			s.putChunk(&e, *last, true)
 		}
 	}
-	for at := range l.unsavedChunks {
+	for at := range s.unsavedChunks {
 		if room--; room < 0 {
 			break
 		}
-		l.putChunk(&e, at, false)
-		delete(l.unsavedChunks, at)
+		s.putChunk(&e, at, false)
+		delete(s.unsavedChunks, at)
 	}
-	if whole = len(l.unwritten) == 0 && len(l.unsavedChunks) == 0; whole {
-		e.put(opMark, at.Noted.System, at.Noted.Timeline, uint64(at.Noted.LSN), at.Horizon.Timeline, uint64(at.Horizon.LSN), uint64(l.Unfinished.Checkpoint))
-		e.putXids(l.Unfinished.Now)
-		e.putXids(l.Unfinished.AtCheckpoint)
+	if whole = len(s.unwritten) == 0 && len(s.unsavedChunks) == 0; whole {
+		e.put(opMark, at.Noted.System, at.Noted.Timeline, uint64(at.Noted.LSN), at.Horizon.Timeline, uint64(at.Horizon.LSN), uint64(s.Unfinished.Checkpoint))
+		e.putXids(s.Unfinished.Now)
+		e.putXids(s.Unfinished.AtCheckpoint)
 		e[start+4] = 1
 	}
 	frame := e[start:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
-	l.sum = crc32.Update(crc32.Update(l.sum, castagnoli, frame[:5]), castagnoli, frame[frameHeader:])
-	binary.LittleEndian.PutUint32(frame[5:], l.sum)
+	s.sum = crc32.Update(crc32.Update(s.sum, castagnoli, frame[:5]), castagnoli, frame[frameHeader:])
+	binary.LittleEndian.PutUint32(frame[5:], s.sum)
 	return e, whole
 }
 
-// Marks say which records a stored Ledger has taken.
+// Marks say which records a stored Set has taken.
 type Marks struct {
 	// Noted is the end of the last. Horizon, if it is later, is where Noted was before a RollBack.
 	Noted, Horizon wal.Position
 }
 
-func (l *Ledger) putChunk(e *encoder, at place, wholly bool) {
-	t := l.tables[at.file]
+func (s *Set) putChunk(e *encoder, at place, wholly bool) {
+	t := s.tables[at.file]
 	if t == nil || t.chunks[at.number] == nil {
 		return
 	}
@@ -171,26 +171,26 @@ func (e *encoder) putXids(xids wal.Xids) {
 	}
 }
 
-// ErrNoLedger means that a journal holds no whole state.
-var ErrNoLedger = errors.New("the stored bounds are not whole")
+// ErrNotWhole means that a journal holds no whole state.
+var ErrNotWhole = errors.New("the stored bounds are not whole")
 
-// Load reads a journal up to its last whole state, and returns that prefix's size. The Ledger's next frame follows it.
-func Load(server Server, journal io.ReaderAt) (_ *Ledger, at Marks, size int64, err error) {
-	l := New(server, 0)
-	if size, l.sum, err = readFrames(io.NewSectionReader(journal, 0, math.MaxInt64), func([]byte) {}); err != nil {
+// Load reads a journal up to its last whole state, and returns that prefix's size. The Set's next frame follows it.
+func Load(server Server, journal io.ReaderAt) (_ *Set, at Marks, size int64, err error) {
+	s := New(server, 0)
+	if size, s.sum, err = readFrames(io.NewSectionReader(journal, 0, math.MaxInt64), func([]byte) {}); err != nil {
 		return nil, at, 0, err
 	}
 	var d decoder
 	again, _, err := readFrames(io.NewSectionReader(journal, 0, size), func(frame []byte) {
 		for d.rest = frame; len(d.rest) > 0; {
-			l.apply(&d, &at)
+			s.apply(&d, &at)
 		}
 	})
 	if err == nil && (size == 0 || again != size || d.failed) {
-		err = ErrNoLedger
+		err = ErrNotWhole
 	}
-	clear(l.resized)
-	return l, at, size, err
+	clear(s.resized)
+	return s, at, size, err
 }
 
 // readFrames visits the frames before the first bad one. It returns the end of the last with a mark, and its checksum.
@@ -221,15 +221,15 @@ func readFrames(journal io.Reader, visit func(frame []byte)) (marked int64, mark
 	return marked, markedSum, err
 }
 
-func (l *Ledger) apply(d *decoder, at *Marks) {
+func (s *Set) apply(d *decoder, at *Marks) {
 	switch d.next(opMark) {
 	case opResize:
-		t := l.table(d.file())
-		l.truncate(t, int(d.next(keepsAll)))
+		t := s.table(d.file())
+		s.truncate(t, int(d.next(keepsAll)))
 		t.length = int(d.next(1 << 32))
 		t.reach = max(t.reach, t.length)
 	case opSet:
-		t, number := l.table(d.file()), int(d.next(math.MaxUint32/chunkWords))
+		t, number := s.table(d.file()), int(d.next(math.MaxUint32/chunkWords))
 		if t.chunks[number] == nil {
 			t.chunks[number] = new(chunk)
 		}
@@ -243,7 +243,7 @@ func (l *Ledger) apply(d *decoder, at *Marks) {
 		system := d.next(math.MaxUint64)
 		at.Noted = wal.Position{System: system, Timeline: d.next(math.MaxUint32), LSN: d.position()}
 		at.Horizon = wal.Position{System: system, Timeline: d.next(math.MaxUint32), LSN: d.position()}
-		l.Unfinished = Unfinished{Checkpoint: d.position(), Now: d.xids(), AtCheckpoint: d.xids()}
+		s.Unfinished = Unfinished{Checkpoint: d.position(), Now: d.xids(), AtCheckpoint: d.xids()}
 	default:
 		d.fail()
 	}

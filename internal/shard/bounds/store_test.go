@@ -14,10 +14,10 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// contents returns all that a ledger stores.
-func (l *Ledger) contents() map[string]uint64 {
+// contents returns all that a set stores.
+func (s *Set) contents() map[string]uint64 {
 	all := map[string]uint64{}
-	for file, t := range l.tables {
+	for file, t := range s.tables {
 		t.each(func(index int, word uint64) { all[fmt.Sprint(file, " ", index)] = word })
 		if t.length > 0 {
 			all[file.String()] = uint64(t.length)
@@ -26,14 +26,14 @@ func (l *Ledger) contents() map[string]uint64 {
 	return all
 }
 
-func save(l *Ledger, journal []byte) []byte {
+func save(s *Set, journal []byte) []byte {
 	for whole := false; !whole; {
-		journal, whole = l.AppendFrame(journal, Marks{})
+		journal, whole = s.AppendFrame(journal, Marks{})
 	}
 	return journal
 }
 
-// The ledger changes between the frames, new journals begin, and loaded ledgers go on.
+// The set changes between the frames, new journals begin, and loaded sets go on.
 func TestAnyPrefixOfAJournalIsAStateThatWasSaved(t *testing.T) {
 	for seed := range uint64(10) {
 		random, w := rand.New(rand.NewPCG(seed, 0)), newWriter()
@@ -72,11 +72,11 @@ func TestAnyPrefixOfAJournalIsAStateThatWasSaved(t *testing.T) {
 					}
 				}
 				loaded, _, size, err := Load(w.Server, bytes.NewReader(journal[:end]))
-				if size != wanted || errors.Is(err, ErrNoLedger) != (wanted == 0) || err == nil && !maps.Equal(loaded.contents(), states[size]) {
+				if size != wanted || errors.Is(err, ErrNotWhole) != (wanted == 0) || err == nil && !maps.Equal(loaded.contents(), states[size]) {
 					t.Fatalf("seed %d: %d bytes gave another state than that of %d: %d, %v", seed, end, wanted, size, err)
 				}
 				if end == len(journal) && random.IntN(2) == 0 {
-					w.Ledger = loaded
+					w.Set = loaded
 				}
 			}
 		}
@@ -89,10 +89,10 @@ func TestFramesOfTwoJournalsDoNotMix(t *testing.T) {
 	for i := range journals {
 		w := newWriter()
 		w.note(insert(uint32(1+i), 0))
-		journals[i] = save(w.Ledger, nil)
+		journals[i] = save(w.Set, nil)
 		first = len(journals[i])
 		w.note(insert(3, 0))
-		journals[i] = save(w.Ledger, journals[i])
+		journals[i] = save(w.Set, journals[i])
 	}
 	if _, _, size, _ := Load(Server{}, bytes.NewReader(append(journals[0][:first], journals[1][first:]...))); size != int64(first) {
 		t.Errorf("it took %d bytes, of which only %d belong together", size, first)
@@ -109,13 +109,13 @@ func TestCostOfAHundredGigabytes(t *testing.T) {
 		r.Blocks[0].Number = block
 		w.note(r)
 	}
-	whole := len(save(w.Ledger, nil))
+	whole := len(save(w.Set, nil))
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	for i := range uint32(changed) {
 		w.note(insert(1, i*(pages/changed)))
 	}
-	memory, later := float64(after.HeapAlloc-before.HeapAlloc)/pages, len(save(w.Ledger, nil))/changed
+	memory, later := float64(after.HeapAlloc-before.HeapAlloc)/pages, len(save(w.Set, nil))/changed
 	t.Logf("a page takes %.1f bytes of memory and %.1f of a new journal, and %d when it changes", memory, float64(whole)/pages, later)
 	if memory > 10 || int64(whole) > w.Size()*5/4 || later > 32 {
 		t.Error("that is more than the manual says")
@@ -127,20 +127,20 @@ func FuzzLoad(f *testing.F) {
 	for _, r := range []*wal.Record{insert(1, 70), commit(5), truncation(1, 3), insert(2, 0)} {
 		w.note(r)
 	}
-	f.Add(save(w.Ledger, nil)[frameHeader:])
+	f.Add(save(w.Set, nil)[frameHeader:])
 	f.Fuzz(func(t *testing.T, operations []byte) {
 		frame := append(binary.LittleEndian.AppendUint32(nil, uint32(len(operations))), 1)
 		frame = binary.LittleEndian.AppendUint32(frame, crc32.Update(crc32.Update(firstSum, castagnoli, frame), castagnoli, operations))
 		_, _, _, _ = Load(Server{}, bytes.NewReader(operations))
-		l, _, _, err := Load(Server{}, bytes.NewReader(append(frame, operations...)))
+		s, _, _, err := Load(Server{}, bytes.NewReader(append(frame, operations...)))
 		if err != nil {
 			return
 		}
-		l.RollBack(wal.SegmentSize)
-		l.Abandon(wal.SegmentSize)
-		again, _, _, err := Load(Server{}, bytes.NewReader(save(l, append(frame, operations...))))
-		if err != nil || !maps.Equal(again.contents(), l.contents()) {
-			t.Errorf("what it saved next gave another ledger: %v", err)
+		s.RollBack(wal.SegmentSize)
+		s.Abandon(wal.SegmentSize)
+		again, _, _, err := Load(Server{}, bytes.NewReader(save(s, append(frame, operations...))))
+		if err != nil || !maps.Equal(again.contents(), s.contents()) {
+			t.Errorf("what it saved next gave another set: %v", err)
 		}
 	})
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// JournalFile holds the ledger, and SourceFile that of a copy's or a rewind's source until the first has been written.
+	// JournalFile holds the set of bounds, and SourceFile that of a copy's or a rewind's source until the first has been written.
 	JournalFile = "sluice_bounds"
 	SourceFile  = JournalFile + "_source"
 	// PostgreSQL's copies skip files with newJournalFile's prefix.
@@ -28,9 +28,9 @@ const (
 	// Release 0.3.0 wrote these. What its scrub saw says too little of truncations, and is learned again.
 	notesFile, scrubNotesFile = "sluice_writes", "sluice_pages"
 
-	// retryTime follows a failure, since the next saving writes the whole ledger.
+	// retryTime follows a failure, since the next saving writes the whole set of bounds.
 	retryTime = 5 * time.Second
-	// slackBytes may lie in a journal beyond twice its ledger's size, before a new one replaces it.
+	// slackBytes may lie in a journal beyond twice its set's size, before a new one replaces it.
 	slackBytes = 1 << 20
 )
 
@@ -40,11 +40,11 @@ var errClosed = errors.New("nothing is tracked")
 type journal struct {
 	mu     sync.Mutex
 	closed bool
-	// at and redo are the ledger's position and the latest checkpoint's at the last saving.
+	// at and redo are the set's position and the latest checkpoint's at the last saving.
 	at, redo wal.LSN
 
-	// holds is the ledger whose next frame belongs at size, if there is one. These two need only the Tracker's lock.
-	holds *bounds.Ledger
+	// holds is the set of bounds whose next frame belongs at size, if there is one. These two need only the Tracker's lock.
+	holds *bounds.Set
 	size  int64
 }
 
@@ -102,8 +102,8 @@ func (t *Tracker) save(interval wal.LSN) (wal.LSN, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	t.mu.Lock()
-	ledger, redo := t.ledger, t.control.Redo
-	if j.closed || ledger == nil {
+	set, redo := t.set, t.control.Redo
+	if j.closed || set == nil {
 		t.mu.Unlock()
 		return j.at, errClosed
 	}
@@ -112,26 +112,26 @@ func (t *Tracker) save(interval wal.LSN) (wal.LSN, error) {
 		return j.at, nil
 	}
 	name, size := JournalFile, j.size
-	if j.holds != ledger || size > 2*ledger.Size()+slackBytes {
+	if j.holds != set || size > 2*set.Size()+slackBytes {
 		name, size = newJournalFile, 0
-		ledger.BeginJournal()
+		set.BeginJournal()
 	}
 	j.holds = nil // until it has succeeded
 	t.mu.Unlock()
 
-	size, at, err := t.appendFrames(ledger, name, size)
+	size, at, err := t.appendFrames(set, name, size)
 	if name == newJournalFile {
 		err = t.replaceJournal(err)
 	}
 	if err == nil {
 		j.at, j.redo = at, redo
-		t.withLedger(func() { j.holds, j.size = ledger, size })
+		t.withSet(func() { j.holds, j.size = set, size })
 	}
 	return j.at, err
 }
 
-// appendFrames writes a ledger's changes after the first bytes of a file. PostgreSQL's reads wait only while a frame is made.
-func (t *Tracker) appendFrames(ledger *bounds.Ledger, name string, size int64) (_ int64, at wal.LSN, err error) {
+// appendFrames writes a set's changes after the first bytes of a file. PostgreSQL's reads wait only while a frame is made.
+func (t *Tracker) appendFrames(set *bounds.Set, name string, size int64) (_ int64, at wal.LSN, err error) {
 	file, err := t.data.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return 0, 0, err
@@ -144,9 +144,9 @@ func (t *Tracker) appendFrames(ledger *bounds.Ledger, name string, size int64) (
 	var frame []byte
 	for whole := false; !whole && err == nil; size += int64(len(frame)) {
 		err = errClosed
-		t.withLedger(func() {
-			if t.ledger == ledger {
-				frame, whole = ledger.AppendFrame(frame[:0], bounds.Marks{Noted: t.position(), Horizon: t.horizon})
+		t.withSet(func() {
+			if t.set == set {
+				frame, whole = set.AppendFrame(frame[:0], bounds.Marks{Noted: t.position(), Horizon: t.horizon})
 				at, err = t.scanner.At(), nil
 			}
 		})
@@ -189,9 +189,9 @@ func (t *Tracker) remove(names ...string) error {
 	return errors.Join(err, dir.Sync(), dir.Close())
 }
 
-// resume takes on a saved ledger, if it is of this history and the WAL leads from it to the redo point. It needs the lock.
+// resume takes on a saved set of bounds, if it is of this history and the WAL leads from it to the redo point. It needs the lock.
 func (t *Tracker) resume() error {
-	ledger, marks, err := t.load()
+	set, marks, err := t.load()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -200,8 +200,8 @@ func (t *Tracker) resume() error {
 		err = errors.New("it is of another history")
 	}
 	if err == nil {
-		ledger.RollBack(from.LSN)
-		t.begin(ledger, from.LSN)
+		set.RollBack(from.LSN)
+		t.begin(set, from.LSN)
 		// Both lie on the way to the same history, or else one is dropped.
 		for _, horizon := range []wal.Position{marks.Horizon, marks.Noted} {
 			earlier := t.horizon
@@ -214,16 +214,16 @@ func (t *Tracker) resume() error {
 	}
 	if err != nil {
 		slog.Warn("cannot go on from what was known of the written pages", "error", err)
-		t.ledger, t.scanner, t.horizon = nil, nil, wal.Position{}
+		t.set, t.scanner, t.horizon = nil, nil, wal.Position{}
 	}
 	return err
 }
 
 // load prefers an earlier release's notes, since that release may have copied another member's journal and never kept it up.
-func (t *Tracker) load() (*bounds.Ledger, bounds.Marks, error) {
+func (t *Tracker) load() (*bounds.Set, bounds.Marks, error) {
 	var notes bounds.Notes
 	if sealed, err := t.data.ReadFile(notesFile); IsHardship(err) || Unseal(sealed, &notes) {
-		return notes.Ledger(t.options.Server), bounds.Marks{Noted: notes.At}, err
+		return notes.Set(t.options.Server), bounds.Marks{Noted: notes.At}, err
 	}
 	file, err := t.data.Open(JournalFile)
 	inherits := errors.Is(err, fs.ErrNotExist)
@@ -234,13 +234,13 @@ func (t *Tracker) load() (*bounds.Ledger, bounds.Marks, error) {
 		return nil, bounds.Marks{}, err
 	}
 	defer file.Close()
-	ledger, marks, size, err := bounds.Load(t.options.Server, file)
+	set, marks, size, err := bounds.Load(t.options.Server, file)
 	if err == nil && inherits {
-		ledger.Inherit()
+		set.Inherit()
 	} else if err == nil {
-		t.journal.holds, t.journal.size = ledger, size
+		t.journal.holds, t.journal.size = set, size
 	}
-	return ledger, marks, err
+	return set, marks, err
 }
 
 // Unseal decodes a gob that follows its checksum, and reports whether it is whole.
@@ -260,8 +260,8 @@ func SettledPages(dir string) map[string][]int {
 	defer c.file.Close()
 	c.renew()
 	saved, _ := os.ReadFile(filepath.Join(dir, JournalFile))
-	if ledger, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(saved)); err == nil {
-		for file, settled := range ledger.SettledPages(c.Redo) {
+	if set, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(saved)); err == nil {
+		for file, settled := range set.SettledPages(c.Redo) {
 			pages[file.String()] = settled
 		}
 	}

@@ -21,7 +21,7 @@ const askTime = 2 * time.Second
 // readSteps is how much WAL a standby's read waits for. Only after a recovery is there more, and older bounds hold too.
 const readSteps = 64 << 20 / step
 
-// test applies the ledger to something. It runs under the lock.
+// test applies the set of bounds to something. It runs under the lock.
 type test func() (*bounds.Loss, error)
 
 // JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign
@@ -30,7 +30,7 @@ func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) er
 	file, known := bounds.ParseFile(name)
 	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
 		page, content := (int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]
-		if err := t.judge(func() (*bounds.Loss, error) { return t.ledger.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
+		if err := t.judge(func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
 			return err
 		}
 	}
@@ -52,8 +52,8 @@ func (t *Tracker) testLength(file bounds.File, size func() (int64, error)) test 
 		if err != nil {
 			return nil, err
 		}
-		t.ledger.LearnLength(file, int(bytes/bounds.PageSize))
-		return t.ledger.JudgeLength(file, int(bytes/bounds.PageSize)), nil
+		t.set.LearnLength(file, int(bytes/bounds.PageSize))
+		return t.set.JudgeLength(file, int(bytes/bounds.PageSize)), nil
 	}
 }
 
@@ -77,7 +77,7 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 	if !loss.MayBeEnding {
 		flushed = t.server.Flush(ctx) // before 15.11, 16.7 and 17.3, a primary may truncate a file first
 	} else if next, running, err := t.server.Transactions(ctx); err == nil {
-		t.withLedger(func() { t.ledger.NoteRunning(next, running) })
+		t.withSet(func() { t.set.NoteRunning(next, running) })
 	}
 	if loss, err = t.lookAhead(test, flushed); loss != nil && loss.MayBeEnding {
 		return nil, nil
@@ -88,7 +88,7 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 // foreseeAll takes the WAL that a stopped server will replay, so that no read has to wait for that. It needs the lock.
 func (t *Tracker) foreseeAll() {
 	_ = t.log.Scanner(t.scanner.At()).Scan(math.MaxUint64, math.MaxUint64, func(r *wal.Record) error {
-		t.ledger.Foresee(r, nil)
+		t.set.Foresee(r, nil)
 		return nil
 	})
 }
@@ -97,7 +97,7 @@ func (t *Tracker) foreseeAll() {
 func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
 	t.lockAfter(readSteps)
 	defer t.mu.Unlock()
-	if t.ledger == nil || t.hardship != nil {
+	if t.set == nil || t.hardship != nil {
 		return nil, t.hardship
 	}
 	loss, err := test()
@@ -106,13 +106,13 @@ func (t *Tracker) lookAhead(test test, flushed wal.LSN) (*bounds.Loss, error) {
 	}
 	if err := t.findHistory(); IsHardship(err) {
 		return nil, err
-	} else if err != nil || t.ledger == nil {
+	} else if err != nil || t.set == nil {
 		return nil, nil
 	}
 	t.control.renew()
 	ahead := t.log.Scanner(t.scanner.At())
 	foresee := func(r *wal.Record) error {
-		t.ledger.Foresee(r, loss)
+		t.set.Foresee(r, loss)
 		return nil
 	}
 	// The explanation is mostly in the next record.

@@ -17,12 +17,12 @@ var plantedBugs = []struct {
 	changes        []change
 }{
 	{"a bound counts before its checkpoint", "TestLossOfPowerOnAllMembersRaisesNoAlarm", []change{
-		{"journal.go", "ledger.RollBack(from.LSN)", "ledger.RollBack(marks.Noted.LSN)"},
+		{"journal.go", "set.RollBack(from.LSN)", "set.RollBack(marks.Noted.LSN)"},
 	}},
 	{"bounds are kept through a rewind", "TestRewindTakesItsSourcesBounds", []change{
 		{"../postgres/rewind.go", "	before, err := s.data().Inventory()", "kept, _ := s.root.ReadFile(dataDir + \"/\" + damage.JournalFile); before, err := s.data().Inventory()"},
 		{"../postgres/rewind.go", `crashpoint.Reach("rewind-copied")`, `s.write(dataDir+"/"+damage.SourceFile, string(kept), true)`},
-		{"journal.go", "ledger.RollBack(from.LSN)", "ledger.RollBack(marks.Noted.LSN)"},
+		{"journal.go", "set.RollBack(from.LSN)", "set.RollBack(marks.Noted.LSN)"},
 	}},
 	{"bounds are ahead of replay", "TestNothingThatPostgresWritesContradictsTheWAL", []change{
 		{"tracker.go", "return max(beforeCurrent,", "return max(math.MaxUint64, beforeCurrent,"},
@@ -34,8 +34,8 @@ var plantedBugs = []struct {
 		{"judge.go", "t.lockAfter(readSteps)", "t.mu.Lock()"},
 	}},
 	{"what replay has yet to reach excuses nothing", "TestLossOfPowerOnAllMembersRaisesNoAlarm", []change{
-		{"judge.go", "t.ledger.Foresee(r, nil)", ""},
-		{"judge.go", "t.ledger.Foresee(r, loss)", ""},
+		{"judge.go", "t.set.Foresee(r, nil)", ""},
+		{"judge.go", "t.set.Foresee(r, loss)", ""},
 	}},
 	{"a rewound member gets no bounds", "TestRewoundMemberKnowsItsColdPages", []change{
 		{"journal.go", "t.data.Open(SourceFile)", "t.data.Open(JournalFile)"},

@@ -1,8 +1,8 @@
 // Package damage finds what PostgreSQL's checksums miss in one member's files: zeroed and outdated pages, and files that were cut or lost.
 //
-// A Tracker follows the member's WAL into a bounds.Ledger, keeps that across restarts, and judges what PostgreSQL reads.
-// A Scrub shows it the pages that nobody reads. Extents and an Inventory watch the files themselves, also those of which
-// the ledger knows nothing. Each lasts for one run of PostgreSQL. Files are named from the data directory.
+// A Tracker follows the member's WAL into a bounds.Set, keeps that across restarts, and judges what PostgreSQL reads.
+// A Scrub shows it the pages that nobody reads. Extents and an Inventory watch the files themselves, also those
+// that have no bounds. Each lasts for one run of PostgreSQL. Files are named from the data directory.
 //
 // The tests that need a real server are in package postgres.
 package damage

@@ -11,7 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
-// This file compares the ledger with what lies on the disk, which PostgreSQL may not read for months. A crash
+// This file compares the set of bounds with what lies on the disk, which PostgreSQL may not read for months. A crash
 // can leave an unfinished relation without pages that it had logged, so the catalog has the last word here.
 
 // checkpoint returns the latest.
@@ -32,11 +32,11 @@ func (t *Tracker) checkPages(ctx context.Context, file bounds.File, first int, p
 	t.lockCaughtUp()
 	for i, content := range pages {
 		switch {
-		case content == nil || t.ledger == nil || t.scanner.At() < after.Redo:
-		case t.ledger.JudgeStored(file, first+i, content, after.Redo) != nil:
+		case content == nil || t.set == nil || t.scanner.At() < after.Redo:
+		case t.set.JudgeStored(file, first+i, content, after.Redo) != nil:
 			suspects = append(suspects, first+i)
 		default:
-			t.ledger.Learn(file, first+i, content, after)
+			t.set.Learn(file, first+i, content, after)
 		}
 	}
 	t.mu.Unlock()
@@ -60,7 +60,7 @@ func (t *Tracker) testStored(file bounds.File, page int) test {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		return t.ledger.JudgeStored(file, page, content[:n], t.control.Redo), nil
+		return t.set.JudgeStored(file, page, content[:n], t.control.Redo), nil
 	}
 }
 
@@ -94,11 +94,11 @@ func (t *Tracker) size(file bounds.File) (int64, error) {
 	return info.Size(), nil
 }
 
-// withLedger calls use under the lock, unless nothing is tracked.
-func (t *Tracker) withLedger(use func()) {
+// withSet calls use under the lock, unless nothing is tracked.
+func (t *Tracker) withSet(use func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.ledger != nil {
+	if t.set != nil {
 		use()
 	}
 }
@@ -106,18 +106,18 @@ func (t *Tracker) withLedger(use func()) {
 // measure notes the files that are too short, and returns those that are missing.
 func (t *Tracker) measure() (missing []bounds.File) {
 	var files []bounds.File
-	t.withLedger(func() { files = t.ledger.Files() })
+	t.withSet(func() { files = t.set.Files() })
 	for _, file := range files {
 		for goesOn := true; goesOn; file = file.Next() {
 			goesOn = false
-			t.withLedger(func() {
+			t.withSet(func() {
 				loss, err := t.testLength(file, func() (int64, error) { return t.size(file) })()
 				if errors.Is(err, fs.ErrNotExist) {
 					missing = append(missing, file)
 				} else if had, was := t.short[file]; loss != nil && (!was || loss.Page < had) {
 					t.short[file] = loss.Page
 				}
-				goesOn = err == nil && t.ledger.Reaches(file.Next())
+				goesOn = err == nil && t.set.Reaches(file.Next())
 			})
 		}
 	}
@@ -132,7 +132,7 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 	redo := t.checkpoint().Redo
 	missing := t.measure()
 	var short map[bounds.File]int
-	t.withLedger(func() { short = maps.Clone(t.short) })
+	t.withSet(func() { short = maps.Clone(t.short) })
 	var names []string
 	for _, file := range slices.AppendSeq(slices.Clone(missing), maps.Keys(short)) {
 		names = append(names, file.String())
@@ -147,15 +147,15 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 				return err
 			}
 		}
-		t.withLedger(func() { delete(t.short, file) })
+		t.withSet(func() { delete(t.short, file) })
 	}
-	t.withLedger(func() {
+	t.withSet(func() {
 		for _, file := range missing {
 			if !slices.Contains(listed, file.String()) { // the inventory finds the others
-				t.ledger.Gone(file, redo)
+				t.set.Gone(file, redo)
 			}
 		}
-		t.ledger.Tidy(redo)
+		t.set.Tidy(redo)
 	})
 	return nil
 }
@@ -163,7 +163,7 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 func (t *Tracker) checkShort(ctx context.Context, file bounds.File, had int) error {
 	err := t.convict(ctx, file, t.testLength(file, func() (int64, error) { return t.size(file) }))
 	least := 0
-	t.withLedger(func() { least = t.ledger.LeastPages(file) })
+	t.withSet(func() { least = t.set.LeastPages(file) })
 	for page := had; page < least && err == nil; page++ {
 		err = t.convict(ctx, file, t.testStored(file, page))
 	}

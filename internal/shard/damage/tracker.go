@@ -33,7 +33,7 @@ type Tracker struct {
 	server  Server
 	// data is the directory that the run began with.
 	data *os.Root
-	// resumed says that it was opened on a saved ledger.
+	// resumed says that it was opened on a saved set of bounds.
 	resumed bool
 	// consistent says that no file is ahead of replay any more.
 	consistent atomic.Bool
@@ -45,14 +45,14 @@ type Tracker struct {
 	control control
 	files   replicate.Segments
 	log     wal.Log
-	// The ledger and its scanner are nil while nothing is tracked. They never take a record before PostgreSQL has applied it.
-	ledger  *bounds.Ledger
+	// The set of bounds and its scanner are nil while nothing is tracked. They never take a record before PostgreSQL has applied it.
+	set     *bounds.Set
 	scanner *wal.Scanner
 	// horizon is that of bounds.Marks.
 	horizon wal.Position
 	// own says that the history's last timeline is this member's, and leads that no other will follow.
 	own, leads bool
-	// inherits says that a copy has yet to take its source's ledger.
+	// inherits says that a copy has yet to take its source's set of bounds.
 	inherits bool
 	// refusal is the damage that the next record has shown.
 	refusal error
@@ -96,7 +96,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if err := t.resume(); IsHardship(err) {
 		return nil, err
 	}
-	t.resumed = t.ledger != nil
+	t.resumed = t.set != nil
 	if err := t.reachRedo(); err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (t *Tracker) Close() {
 	defer t.mu.Unlock()
 	t.files.Close()
 	_, _, _ = t.files.Dir.Close(), t.control.file.Close(), t.data.Close()
-	t.ledger, t.scanner, t.files.Dir = nil, nil, nil
+	t.set, t.scanner, t.files.Dir = nil, nil, nil
 }
 
 // IsHardship tells the errors that say nothing of the files.
@@ -123,9 +123,9 @@ func IsHardship(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// begin takes on a ledger. It and the methods down to notePrepared need the lock.
-func (t *Tracker) begin(ledger *bounds.Ledger, at wal.LSN) {
-	t.ledger, t.scanner = ledger, t.log.Scanner(at)
+// begin takes on a set of bounds. It and the methods down to notePrepared need the lock.
+func (t *Tracker) begin(set *bounds.Set, at wal.LSN) {
+	t.set, t.scanner = set, t.log.Scanner(at)
 	t.passed.Store(uint64(at))
 }
 
@@ -143,7 +143,7 @@ func (t *Tracker) findHistory() error {
 
 func (t *Tracker) setHistory(history wal.History) {
 	if t.scanner != nil && !history.Contains(t.position()) {
-		t.ledger, t.scanner = nil, nil
+		t.set, t.scanner = nil, nil
 	}
 	t.files.Close()
 	t.log.History, t.files.History, t.own = history, history, false
@@ -152,8 +152,8 @@ func (t *Tracker) setHistory(history wal.History) {
 
 // checkHorizon drops what rests on records of an earlier run that the history has left behind.
 func (t *Tracker) checkHorizon() {
-	if t.ledger != nil && !t.horizon.Empty() && !t.log.History.Contains(t.horizon) {
-		t.ledger.Abandon(t.log.History.ForkFrom(t.horizon))
+	if t.set != nil && !t.horizon.Empty() && !t.log.History.Contains(t.horizon) {
+		t.set.Abandon(t.log.History.ForkFrom(t.horizon))
 		t.horizon = wal.Position{}
 	}
 }
@@ -180,12 +180,12 @@ func (t *Tracker) note(r *wal.Record) error {
 	forks := t.log.History.Forks
 	isOwn := t.own && len(forks) > 0 && r.Start >= forks[len(forks)-1].At
 	if isOwn {
-		if loss := t.ledger.JudgeRecord(r); loss != nil {
+		if loss := t.set.JudgeRecord(r); loss != nil {
 			t.refusal = t.server.Condemn(signOf(loss))
 			return t.refusal
 		}
 	}
-	t.ledger.Note(r, !isOwn || !t.leads)
+	t.set.Note(r, !isOwn || !t.leads)
 	return nil
 }
 
@@ -228,12 +228,12 @@ func (t *Tracker) reachRedo() error {
 	return nil
 }
 
-// notePrepared takes the only transactions that can have written before a ledger began, and yet commit after this member's promotion.
+// notePrepared takes the only transactions that can have written before a set of bounds began, and yet commit after this member's promotion.
 func (t *Tracker) notePrepared() {
 	states, _ := fs.Glob(t.data.FS(), "pg_twophase/*")
 	for _, name := range states {
 		state, _ := t.data.ReadFile(name) // it may just have ended
-		wal.EachPrepared(state, t.ledger.Unfinished.Add)
+		wal.EachPrepared(state, t.set.Unfinished.Add)
 	}
 }
 
@@ -315,8 +315,8 @@ func (t *Tracker) Inspect(end, flushed wal.LSN) error {
 func (t *Tracker) OpenAtCheckpoint(from, to wal.LSN) wal.Xids {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.ledger == nil || t.ledger.Unfinished.Checkpoint < from || t.ledger.Unfinished.Checkpoint >= to {
+	if t.set == nil || t.set.Unfinished.Checkpoint < from || t.set.Unfinished.Checkpoint >= to {
 		return nil
 	}
-	return t.ledger.Unfinished.AtCheckpoint
+	return t.set.Unfinished.AtCheckpoint
 }

@@ -46,10 +46,10 @@ func (m *member) evict() {
 const boundsFile = dataDir + "/" + damage.JournalFile
 
 // savedBounds returns all that the tracker knows.
-func (m *member) savedBounds() *bounds.Ledger {
+func (m *member) savedBounds() *bounds.Set {
 	check(m.search.tracker.Save())
-	ledger, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(must(m.root.ReadFile(boundsFile))))
-	return must(ledger, err)
+	set, _, _, err := bounds.Load(bounds.Server{}, bytes.NewReader(must(m.root.ReadFile(boundsFile))))
+	return must(set, err)
 }
 
 // stallTracker makes it stand still, as in a node that is stalled.

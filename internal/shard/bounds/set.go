@@ -1,7 +1,7 @@
 // Package bounds knows the least that each of PostgreSQL's pages must hold, and how long each file must be.
 //
 // A page of zeros, an older copy of a page and a file that was cut all pass PostgreSQL's checksums. But the WAL names
-// every page that is changed, so a Ledger that has taken the records up to some position can tell them from sound ones.
+// every page that is changed, so a Set that has taken the records up to some position can tell them from sound ones.
 // A false alarm could come on all members at once, so each rule here follows PostgreSQL's source; see journal/page-bounds.md.
 // The package does no I/O.
 package bounds
@@ -29,7 +29,7 @@ type table struct {
 	reach int
 	// length is how many pages a relation's files surely have. It lags reach where pages are logged before they are written.
 	length int
-	// cut is where the relation was last made, truncated or dropped, if this Ledger has seen that.
+	// cut is where the relation was last made, truncated or dropped, if this Set has seen that.
 	cut wal.LSN
 }
 
@@ -57,20 +57,20 @@ func (t *table) each(visit func(index int, word uint64)) {
 	}
 }
 
-// Ledger is what an unbroken stretch of the WAL says of the pages. It takes about 9 bytes for each page of a relation,
+// Set is what an unbroken stretch of the WAL says of the pages. It takes about 9 bytes for each page of a relation,
 // and a bit for each entry of a log. One goroutine at a time may use it.
-type Ledger struct {
+type Set struct {
 	Server
 	Unfinished Unfinished
 
 	tables map[File]*table
-	// began is the position from which this Ledger itself has seen every record.
+	// began is the position from which this Set itself has seen every record.
 	began wal.LSN
 	inFlight
 	changes
 }
 
-// Server is what a Ledger must know of PostgreSQL.
+// Server is what a Set must know of PostgreSQL.
 type Server struct {
 	// Version is the major one.
 	Version      int
@@ -79,9 +79,9 @@ type Server struct {
 	DatesVisible bool
 }
 
-// New returns a Ledger that knows nothing, and takes records from a position on.
-func New(server Server, from wal.LSN) *Ledger {
-	return &Ledger{Server: server, tables: map[File]*table{}, began: from, inFlight: newInFlight(), changes: newChanges()}
+// New returns a Set that knows nothing, and takes records from a position on.
+func New(server Server, from wal.LSN) *Set {
+	return &Set{Server: server, tables: map[File]*table{}, began: from, inFlight: newInFlight(), changes: newChanges()}
 }
 
 // relationOf returns the key of the table that covers a relation's file or its map.
@@ -92,16 +92,16 @@ func keyOf(name wal.Relation) (_ File, ok bool) {
 	return File{database: name.Database, relation: name.Number}, name.Space == defaultSpace || name.Space == globalSpace
 }
 
-func (l *Ledger) table(file File) *table {
-	t := l.tables[file]
+func (s *Set) table(file File) *table {
+	t := s.tables[file]
 	if t == nil {
 		t = &table{file: file, chunks: map[int]*chunk{}}
-		l.tables[file] = t
+		s.tables[file] = t
 	}
 	return t
 }
 
-func (l *Ledger) set(t *table, index int, word uint64) {
+func (s *Set) put(t *table, index int, word uint64) {
 	number, i := index/chunkWords, index%chunkWords
 	c := t.chunks[number]
 	if c == nil && word != 0 {
@@ -112,20 +112,20 @@ func (l *Ledger) set(t *table, index int, word uint64) {
 		return
 	}
 	if c.unsaved == 0 {
-		l.unsavedChunks[place{t.file, number}] = struct{}{}
+		s.unsavedChunks[place{t.file, number}] = struct{}{}
 	}
 	c.words[i], c.unsaved, t.reach = word, c.unsaved|1<<i, max(t.reach, index+1)
 }
 
-func (l *Ledger) lengthen(t *table, pages int) {
+func (s *Set) lengthen(t *table, pages int) {
 	if pages > t.length {
 		t.length = pages
-		l.noteResized(t.file, keepsAll)
+		s.noteResized(t.file, keepsAll)
 	}
 }
 
 // truncate forgets all but a table's first words.
-func (l *Ledger) truncate(t *table, kept int) {
+func (s *Set) truncate(t *table, kept int) {
 	if kept >= t.reach {
 		return
 	}
@@ -134,50 +134,50 @@ func (l *Ledger) truncate(t *table, kept int) {
 		clear(c.words[kept%chunkWords:])
 	}
 	t.reach, t.length = kept, min(t.length, kept)
-	l.noteResized(t.file, kept)
+	s.noteResized(t.file, kept)
 }
 
 // Gone takes one of the Files that does not exist, and need not. A log's file may only be made by the next checkpoint.
-func (l *Ledger) Gone(f File, redo wal.LSN) {
-	t := l.tables[f]
+func (s *Set) Gone(f File, redo wal.LSN) {
+	t := s.tables[f]
 	for page := 0; f.kind.isLog() && page < logPages; page++ {
-		if l.lastChange(f, page) > redo {
+		if s.lastChange(f, page) > redo {
 			return
 		}
 	}
 	if t != nil && t.cut < redo {
-		l.truncate(t, 0)
+		s.truncate(t, 0)
 	}
 }
 
-func (l *Ledger) cut(key File, kept int, at wal.LSN) {
-	t := l.table(key)
+func (s *Set) cut(key File, kept int, at wal.LSN) {
+	t := s.table(key)
 	t.cut = max(t.cut, at)
-	l.truncate(t, kept)
+	s.truncate(t, kept)
 }
 
 // Files returns each relation's first file, and each log's files, of which anything is remembered.
-func (l *Ledger) Files() []File {
-	files := make([]File, 0, len(l.tables))
-	for f := range l.tables {
+func (s *Set) Files() []File {
+	files := make([]File, 0, len(s.tables))
+	for f := range s.tables {
 		files = append(files, f)
 	}
 	return files
 }
 
 // Tidy frees the tables that have been empty since before a checkpoint.
-func (l *Ledger) Tidy(redo wal.LSN) {
-	maps.DeleteFunc(l.tables, func(_ File, t *table) bool { return t.reach == 0 && t.cut < redo })
-	l.began = max(l.began, redo) // since their cuts are forgotten
+func (s *Set) Tidy(redo wal.LSN) {
+	maps.DeleteFunc(s.tables, func(_ File, t *table) bool { return t.reach == 0 && t.cut < redo })
+	s.began = max(s.began, redo) // since their cuts are forgotten
 }
 
-// RollBack makes a loaded Ledger fit to take the records from a finished checkpoint's redo point on. A crash may
+// RollBack makes a loaded Set fit to take the records from a finished checkpoint's redo point on. A crash may
 // have taken back any later write. The logs' later entries stay, since Foresee or Abandon can tell which they are.
-func (l *Ledger) RollBack(redo wal.LSN) {
-	l.began = redo
-	for _, t := range l.tables {
+func (s *Set) RollBack(redo wal.LSN) {
+	s.began = redo
+	for _, t := range s.tables {
 		if t.file.kind == parentLog {
-			l.truncate(t, 0) // PostgreSQL clears that at each start
+			s.truncate(t, 0) // PostgreSQL clears that at each start
 		}
 		if t.file.kind.isLog() {
 			continue
@@ -187,19 +187,19 @@ func (l *Ledger) RollBack(redo wal.LSN) {
 			if bound(word).isSettled(redo) {
 				settled = max(settled, block+1)
 			} else {
-				l.set(t, block, 0)
+				s.put(t, block, 0)
 			}
 		})
-		l.truncate(t, settled)
+		s.truncate(t, settled)
 	}
 }
 
-// Inherit makes another member's Ledger fit for a copy of that member, or one that was rewound onto it.
-func (l *Ledger) Inherit() {
-	for _, t := range l.tables {
+// Inherit makes another member's Set fit for a copy of that member, or one that was rewound onto it.
+func (s *Set) Inherit() {
+	for _, t := range s.tables {
 		t.each(func(block int, word uint64) {
 			if b := bound(word); !t.file.kind.isLog() && b&grades == learned {
-				l.set(t, block, uint64(b&^grades|written))
+				s.put(t, block, uint64(b&^grades|written))
 			}
 		})
 	}

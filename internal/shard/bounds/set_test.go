@@ -12,7 +12,7 @@ import (
 
 // writer gives records their positions.
 type writer struct {
-	*Ledger
+	*Set
 	at wal.LSN
 }
 
@@ -233,7 +233,7 @@ func FuzzNote(f *testing.F) {
 		w.Foresee(r, &Loss{})
 		w.Note(r, false)
 		w.note(commit(9))
-		if loaded, _, _, err := Load(w.Server, bytes.NewReader(save(w.Ledger, nil))); err != nil || len(loaded.contents()) != len(w.contents()) {
+		if loaded, _, _, err := Load(w.Server, bytes.NewReader(save(w.Set, nil))); err != nil || len(loaded.contents()) != len(w.contents()) {
 			t.Errorf("it cannot be stored: %v", err)
 		}
 	})
