@@ -15,7 +15,7 @@ import (
 
 func TestAValueCanBeUsedAgainWhileASplitHasLeftItsRow(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 1, Splits: 1})
-	s.RunEach("INSERT INTO members SELECT g, 'm' || g FROM generate_series(1, 40) g")
+	s.RunEach("INSERT INTO members SELECT g, 'm' || g FROM generate_series(1, 40) g", "CREATE SEQUENCE turns")
 	finish := s.cluster.SplitAndHold(t, 0)
 	s.RunEach("SET statement_timeout = '20s'")
 	for club := 21; club <= 40; club++ {
@@ -27,7 +27,10 @@ func TestAValueCanBeUsedAgainWhileASplitHasLeftItsRow(t *testing.T) {
 		s.Run("DELETE FROM members WHERE club = %d", club)
 		s.RunEach(insertOn(1 - half))
 	}
-	s.Want("UPDATE 1", "UPDATE members SET club = %d WHERE club = 20", s.clubOn(1-s.Int("SELECT sluice.shard_of(20)")))
+	from, to := s.clubOn(0), s.clubOn(1)
+	s.Want("UPDATE 1", "UPDATE members SET club = %d WHERE club = %d AND email = 'm%[2]d'", to, from)
+	// This finds its row again by the primary key, which the moved row's stray has too.
+	s.Want("UPDATE 1", "UPDATE members SET email = nextval('turns')::text WHERE club = %d AND email = 'm%d'", to, from)
 	finish()
 	s.Want("40|40", "SELECT count(*), count(DISTINCT email) FROM members")
 	s.audit()

@@ -40,13 +40,15 @@ func TestAWriterWaitsForAValueOnAnotherShard(t *testing.T) {
 func TestARowCanBeDeletedAsSoonAsItIsCommitted(t *testing.T) {
 	s := newScene(t, testcluster.Options{})
 	other := s.cluster.Session(t, 1)
+	other.RunEach("DELETE FROM members") // its gateway learns of the table
+	before := other.Stat("silent_retries")
 	for club := range 200 {
 		s.Run("INSERT INTO members VALUES (%d, 'm%[1]d'), (0, NULL)", club+1)
 		other.RunEach("BEGIN ISOLATION LEVEL " + levels[club%2])
 		other.Want("DELETE 1", "DELETE FROM members WHERE club = %d", club+1)
 		other.RunEach("COMMIT")
 	}
-	if n := other.Stat("silent_retries"); n > 0 {
+	if n := other.Stat("silent_retries") - before; n > 0 {
 		t.Errorf("%d attempts failed", n)
 	}
 	s.audit()

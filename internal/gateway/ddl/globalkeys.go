@@ -13,6 +13,13 @@ import (
 // keepGlobalKeys follows a statement on all shards. It drops the entries of the global
 // keys that have gone, and makes those of the keys that are new or whose rows have changed unseen.
 func (c *change) keepGlobalKeys() error {
+	if slices.ContainsFunc(slices.Collect(maps.Values(c.after.TableKeys())), c.relabels) {
+		// A block can rename without saying so, and a predicate would still be described with the old label.
+		c.scope = "any"
+		if err := c.describeAgain(); err != nil {
+			return err
+		}
+	}
 	was, is := c.before.TableKeys(), c.after.TableKeys()
 	var gone []shardwire.Statement
 	for _, id := range slices.Sorted(maps.Keys(was)) {
@@ -38,6 +45,10 @@ func (c *change) keepGlobalKeys() error {
 			return err
 		}
 	}
+	return c.describeAgain()
+}
+
+func (c *change) describeAgain() error {
 	changes, err := c.ask(c.describe())
 	if err != nil {
 		return err

@@ -51,11 +51,7 @@ func (c *change) repair() error {
 			return err
 		}
 	}
-	changes, err := c.ask(c.describe())
-	if err != nil {
-		return err
-	}
-	return c.learn(changes)
+	return c.describeAgain()
 }
 
 // newBodies returns what gives functions the bodies that use the transaction's time.

@@ -110,8 +110,12 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if !ok || len(r.Unique) == 0 || !r.Unique[0].Primary || !r.Unique[0].Exact || b.hasHeirs(r) {
 		return fragment{}, refusal
 	}
+	primary := r.Unique[0].Columns
+	if r.GlobalKey(r.Unique[0].Name) != nil { // a split may have left another shard's row with the same values
+		primary = append(slices.Clip(primary), r.KeyColumn().Name)
+	}
 	// The first step is subject to the policies and rights of SELECT and UPDATE, whatever the statement is.
-	if !b.borrowRows(r, r.Unique[0].Columns...) || !b.borrow(r, "UPDATE") {
+	if !b.borrowRows(r, primary...) || !b.borrow(r, "UPDATE") {
 		return fragment{}, sqlerr.Unsupported(refusal.Hint, "%s, which takes the rights to read and lock all its rows", refusal.Message)
 	}
 	if err := b.checkOriginal(); err != nil {
@@ -121,7 +125,6 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	if err != nil {
 		return fragment{}, err
 	}
-	primary := r.Unique[0].Columns
 	found := tree.Select("SELECT FOR UPDATE OF " + sqltext.Quote(q.Target.Name))
 	found.WithClause, found.FromClause, found.WhereClause = c.with, append([]*pg.Node{tree.Table(c.table)}, c.from...), c.where
 	once := tree.Query([]*pg.Node{tree.Target("", tree.Star("sluice_rows"))}, tree.Subquery(found, "sluice_rows"))
@@ -144,7 +147,11 @@ func (b *builder) changeByKey(bound *scope.Statement) (fragment, error) {
 	}
 	var match *pg.Node
 	for i, name := range primary {
-		match = tree.And(match, sameValue(&r.Columns[r.ColumnIndex(name)], tree.Ref(q.Target.Name, name), in.ref(i)))
+		same := sameValue(&r.Columns[r.ColumnIndex(name)], tree.Ref(q.Target.Name, name), in.ref(i))
+		if i >= len(r.Unique[0].Columns) {
+			same = tree.Expr("$1 OR $2 IS NULL AND $3 IS NULL", same, tree.Ref(q.Target.Name, name), in.ref(i))
+		}
+		match = tree.And(match, same)
 	}
 	from := []*pg.Node{in.table()}
 	node := &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: c.table, UsingClause: from, WhereClause: match, ReturningList: returning}}}

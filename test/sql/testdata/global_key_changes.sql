@@ -72,3 +72,4 @@ refused: CREATE TABLE swipe (pass int REFERENCES pass)
 CREATE TABLE gate (id int PRIMARY KEY, site int)
 CREATE TABLE swipe (gate int REFERENCES gate)
 refused: SELECT create_distributed_table('gate', 'site')
+DROP SCHEMA global_key_changes CASCADE

@@ -20,7 +20,8 @@ error: UPDATE patron SET email = 'p1' WHERE club = 3
 error: UPDATE patron SET email = 'same' WHERE id >= 100
 UPDATE patron SET email = 'q1' WHERE id = 1
 UPDATE patron SET email = 'p1' WHERE club = 3 RETURNING *
-UPDATE patron SET visits = 1
+CREATE SEQUENCE turns
+UPDATE patron SET visits = 0 * nextval('turns') + 0 * txid_current()
 UPDATE patron SET email = email, id = id
 DELETE FROM patron WHERE id >= 100
 INSERT INTO patron VALUES (100, 3), (101, 4), (102, 5)
@@ -150,6 +151,9 @@ TRUNCATE flag
 ALTER TYPE hue RENAME TO tint
 TRUNCATE flag
 error: INSERT INTO flag VALUES (1, 'rose'), (2, 'rose')
+CREATE UNIQUE INDEX ON flag (h) WHERE h <> 'rose'
+DO $$BEGIN EXECUTE 'ALTER TYPE tint RE' || 'NAME VALUE ''rose'' TO ''ruby'''; END$$
+error: INSERT INTO flag VALUES (1, 'red'), (2, 'red')
 
 -- Partitions.
 CREATE TABLE booking (id int, day int, venue int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day)
@@ -171,3 +175,6 @@ ALTER TABLE booking DETACH PARTITION booking_3
 error: INSERT INTO booking_3 VALUES (1, 22, 1)
 TRUNCATE booking
 INSERT INTO booking VALUES (1, 1, 2)
+
+-- While shards share a sequence, no script can use lastval.
+DROP SCHEMA global_keys CASCADE
