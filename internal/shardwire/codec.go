@@ -118,8 +118,8 @@ func (d *decoder) access() Access {
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
-func (m *Done) bits() [7]*bool {
-	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short}
+func (m *Done) bits() [8]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short, &m.MetHolder}
 }
 
 // Append implements link.Message.

@@ -118,6 +118,8 @@ type Done struct {
 	Missed bool
 	// Recent says that a statement under Late may have seen a commit later than View.Sure.
 	Recent bool
+	// MetHolder stands in for Floor where a Joint Request has no snapshot. An insert may have waited for a commit after its Clock.
+	MetHolder bool
 	// Short says that the branch keeps a backend, and that the shard has few left.
 	Short bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.

@@ -10,6 +10,6 @@ The simulation found it in 1 of 50,000 schedules, with no fault involved. A real
 
 **Cost.** No round trip, except for a lock in the middle of a first pipeline of writes. An error that the holder had nothing to do with also becomes a restart, and comes again in the next attempt.
 
-**Not covered.** Plain inserts still go to their shards together at `READ COMMITTED`, and before the snapshot. One may fail while an earlier one waits for its own key's deleter. This is from reading.
+**Plain inserts** go together at `READ COMMITTED` too, and before the snapshot. One failed in the same way while an earlier one waited for its own key's deleter. With no snapshot to go by, a shard tells of a holder that committed after the request's clock. That clock can lag, so a deletion just before the batch may also turn an error into one restart.
 
-**Test.** `TestAnErrorDoesNotRunAheadOfTheLockBeforeIt` in `test/transactions`. Its first form passed without the fix: statements go out together only in a pipeline, and only once they have been described.
+**Tests.** `early_error_test.go` in `test/transactions`. Their first form passed without the fix: statements go out together only in a pipeline, and only once they have been described.

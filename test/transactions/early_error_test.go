@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,15 +24,8 @@ func TestAnErrorDoesNotRunAheadOfTheLockBeforeIt(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", frees), func(t *testing.T) {
 				s := setUp(t, withTurns)
 				var code string
-				pipeline := func() {
-					var batch pgconn.Batch
-					for sql := range strings.SplitSeq(c.ahead+c.lock+"; INSERT INTO @t VALUES (@2, 1)", ";") {
-						batch.ExecParams(s.names.Replace(sql), nil, nil, nil, nil)
-					}
-					_, err := s.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
-					code = testcluster.SQLState(err)
-				}
-				pipeline() // statements go out together only once they have been described
+				pipeline := func() { code = s.pipelineCode(c.ahead + c.lock + "; INSERT INTO @t VALUES (@2, 1)") }
+				pipeline()
 				holder := s.another(1)
 				holder.do("BEGIN; " + c.lock)
 				s.do("BEGIN; " + c.earlier)
@@ -53,4 +47,58 @@ func TestAnErrorDoesNotRunAheadOfTheLockBeforeIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// PostgreSQL would run the second insert after the commit that freed both keys.
+func TestAnInsertDoesNotFailAheadOfOneThatWaitsForItsKey(t *testing.T) {
+	for name, begin := range map[string]string{
+		"read committed":           "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT n FROM @t WHERE id = @0",
+		"read committed, silently": "BEGIN ISOLATION LEVEL READ COMMITTED",
+		"before the snapshot":      "BEGIN; SELECT pg_advisory_xact_lock(71327)",
+		"with a snapshot":          "BEGIN; SELECT n FROM @t WHERE id = @0",
+	} {
+		for _, frees := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", frees), func(t *testing.T) {
+				s := setUp(t, withTurns)
+				var code string
+				pipeline := func() { code = s.pipelineCode("INSERT INTO @t VALUES (@1, 1); INSERT INTO @t VALUES (@2, 1)") }
+				s.do("DELETE FROM @t WHERE id <> @0")
+				pipeline()
+				holder := s.another(1)
+				holder.do("BEGIN; DELETE FROM @t WHERE id = @1")
+				s.do(begin)
+				id := s.ID()
+				wait := start(pipeline)
+				s.another(0).AwaitBlocked(id)
+				allowed := []string{"23505"}
+				if frees {
+					holder.do("DELETE FROM @t WHERE id = @2")
+					allowed = []string{""}
+				}
+				if strings.Contains(begin, "SELECT") {
+					allowed = append(allowed, "40001")
+				}
+				holder.do("COMMIT")
+				if wait(); !slices.Contains(allowed, code) {
+					t.Errorf("the batch ended with %q", code)
+				}
+				s.do("ROLLBACK")
+				s.do(begin)
+				if pipeline(); code != allowed[0] {
+					t.Errorf("its rerun ended with %q", code)
+				}
+				s.do("ROLLBACK")
+			})
+		}
+	}
+}
+
+// pipelineCode sends statements as one pipeline, and returns its error's code. They go to their shards together only once they have been described.
+func (s *session) pipelineCode(statements string) string {
+	var batch pgconn.Batch
+	for sql := range strings.SplitSeq(statements, "; ") {
+		batch.ExecParams(s.names.Replace(sql), nil, nil, nil, nil)
+	}
+	_, err := s.PgConn().ExecBatch(s.T.Context(), &batch).ReadAll()
+	return testcluster.SQLState(err)
 }

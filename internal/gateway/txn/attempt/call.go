@@ -40,7 +40,7 @@ type Call struct {
 	at     timestamp.Timestamp
 	// began says that its statements were the first of their stream.
 	began bool
-	// metHolder says that it took a lock whose last holder committed after the snapshot.
+	// metHolder says that it took a lock whose last holder committed after the snapshot or, with none, after it was sent.
 	metHolder bool
 	// recent is its Done's Recent.
 	recent bool

@@ -13,10 +13,10 @@ import (
 // overtaken returns a conflict if c's answer shows that an error may have come too early. Of the call
 // that failed and the one that locked, it goes to the later, since the error is shown only after both.
 func (a *Attempt) overtaken(c *Call, done *shardwire.Done) error {
-	if c.Run == nil || a.level != RepeatableRead || c.Commits() || IsRestart(c.Err) {
+	if c.Run == nil || c.Commits() || IsRestart(c.Err) {
 		return nil
 	}
-	c.metHolder = c.request.View.Floor.Less(done.Floor)
+	c.metHolder = done.MetHolder || c.request.View.Floor.Less(done.Floor)
 	if !c.metHolder && c.Err == nil {
 		return nil
 	}
