@@ -44,6 +44,7 @@ var reasons = map[string]string{
 	"refuse_role_change":         "it can only fail the caller's own statement",
 	"commits":                    "it has no rows, and its rule checks the token",
 	"set_clock":                  "it checks the token in the expression that sets the clock",
+	"drawn_pages":                "it gives only the WAL positions of sequences that the caller's backend has used, without their names",
 	"fetch_value":                "it checks that the caller has drawn from the sequence",
 	"nextval":                    "it checks the caller's rights on the identity's table",
 	"place_function":             "it checks that the caller owns the function",
