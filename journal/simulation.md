@@ -51,10 +51,11 @@ Deferred triggers looked like a hole in the lock rule, since they take their loc
 
 These are known, and the checker lets each pass in one marked place or by a choice of workloads. It once excused three wrong answers as well, which [are now fixed](excuses.md).
 
-- For the lock rule, a statement that found no row holds nothing, and nor does a plain read. The shards do count [one on a branch](bugs/reader-is-no-lock-holder.md), and [an insert's foreign keys](bugs/insert-misses-parents-last-holder.md).
 - A [deposed primary may grant a lock](proof-of-a-term.md#may-a-deposed-primary-grant-a-lock) to a transaction that then fails.
 - A statement of several steps holds commits back. If it waits for a lock whose holder waits for such a commit, only the hold's limit of a second ends that.
 - A transaction that locks a table while it has a cursor open on it deadlocks with itself.
+
+Plain reads and statements that found no row are holders, by [the rule for table locks](table-locks.md#what-the-simulation-checks), which also says where that rule ends.
 
 With 4 backends a shard, some cycles through the wait for a backend took their full 5 s. Calm schedules have 64, so nothing checks that.
 

@@ -1,5 +1,7 @@
 # A job's lock failed transactions that had never read its table
 
+The mechanism below has been replaced by [one rule for table locks](../table-locks.md).
+
 **Found by** a model trying to break [the fix for reads that keep no lock](reader-is-no-lock-holder.md), which caused it.
 
 **How it showed.** While a job held one table and read the orders, every new transaction that read another table and inserted an order got 40001, however often it ran. It took two tables that share a bit in a claim, two partitions of one table, or a lock that a rollback had freed.

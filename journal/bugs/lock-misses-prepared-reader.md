@@ -1,5 +1,7 @@
 # LOCK missed a reader that had prepared, and a reader missed the lock's holder
 
+The mechanism below has been replaced by [one rule for table locks](../table-locks.md).
+
 **Found by** a model trying to break [the narrowing of the check for readers](lock-fails-unrelated-writers.md), which caused the first part.
 
 **How it showed.** A buyer that had read the sale was between its prepare and its decision when the seller locked the sale. The seller counted no order, and both committed.
@@ -14,4 +16,4 @@ That part was [incomplete, and too strict](read-behind-lock-misses-holder.md).
 
 **Cost.** None that shows.
 
-**Tests.** `TestALockMeetsAReaderThatHasVotedAlready` in `internal/shard/core`, and `TestReaderBehindALockSeesItsHolder` in `test/transactions`.
+**Tests.** `TestALockWaitsForAReaderThatHasVotedAlready` in `internal/shard/core`, and `TestReaderBehindALockSeesItsHolder` in `test/transactions`.

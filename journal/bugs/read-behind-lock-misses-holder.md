@@ -1,6 +1,6 @@
 # A read that had waited for LOCK still missed its holder
 
-**Two parts are open**, as `closed-cursor-misses-locker` and `two-reads-miss-locker` in the README.
+The mechanism below has been replaced by [one rule for table locks](../table-locks.md), which closes `closed-cursor-misses-locker` and `two-reads-miss-locker`. A read across shards now takes a new snapshot after the wait.
 
 **Found by** a model trying to break [the first fix for such reads](lock-misses-prepared-reader.md), which was incomplete, and caused `old-lock-fails-later-readers`.
 
@@ -16,7 +16,7 @@ A model trying to break that showed `advisory-reader-fails-at-commit`: to its sh
 
 Another model then showed two more. In `write-with-commit-misses-locker` the commit came in the same request as the outdated statement, so the gateway could not name it: the shard now adds it itself. In `long-transaction-meets-ancient-lock`, a snapshot older than the 8,192 remembered commits again counted as earlier than every lock: that now takes a forgotten locker.
 
-**Still open.** A read on one shard is not outdated if the locker changed nothing that it reads, although the transaction's other statements share its snapshot. Calling it outdated fails readers that have missed nothing, since no shard knows what the locker wrote elsewhere. By reading, a commit that comes with its statements also escapes if they wait on one shard and write on another. Both need the locker's writes carried to every shard, and that was not built.
+**What stayed open.** A read on one shard is not outdated if the locker changed nothing that it reads, although the transaction's other statements share its snapshot. Calling it outdated fails readers that have missed nothing, since no shard knows what the locker wrote elsewhere. By reading, a commit that comes with its statements also escapes if they wait on one shard and write on another. Both need the locker's writes carried to every shard, and that was not built.
 
 A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
@@ -24,4 +24,4 @@ That model also saw a `STABLE` SQL function miss the holder at `READ COMMITTED`,
 
 **Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
-**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockThatHasEndedFailsNoLaterReader`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker`, `TestWriteThatComesWithItsCommitMeetsALocker`, `TestALongTransactionMeetsNoLockFromBeforeIt` and, for what stays, `TestClosedCursorBehindALock` and `TestLaterStatementBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.
+**Tests.** `TestWriterThatReadsBehindALockMeetsItsHolder`, `TestALockFailsOnlyReadersWhoseSnapshotLacksIt`, `TestReaderWithAnAdvisoryLockCommitsAfterALocker`, `TestWriteThatComesWithItsCommitMeetsALocker`, `TestALongTransactionMeetsOnlyLocksFromItsOwnTime`, `TestReadThatHasWaitedForALockSeesItsHolder`, `TestClosedCursorBehindALock` and `TestLaterStatementBehindALock` in `test/transactions`. The first passed without the fix until its buyer had written on every shard, and used the seller's gateway.

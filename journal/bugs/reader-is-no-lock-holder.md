@@ -1,5 +1,7 @@
 # LOCK TABLE waited for a transaction that had read the table, and then missed its commit
 
+The mechanism below has been replaced by [one rule for table locks](../table-locks.md), which closes `lock-passes-reader`. That entry lists today's tests.
+
 **Found by** a model testing the core.
 
 **How it showed.** A buyer inserts an order and reads the sale on the same shard. A seller with an older snapshot runs `LOCK` or `ALTER TABLE` on the sales, and waits for the buyer. It then counts no orders, with no 40001.
@@ -12,8 +14,8 @@
 
 The first form counted the query that gives a transaction its snapshot after `LOCK` as a read of everything, and so failed every reader. The second [went by tables alone](lock-fails-unrelated-writers.md).
 
-**What stays open.** Only locks that a claim names count: `LOCK`, and DDL on ordinary tables. Of other locks a shard other than 0 does not know the table, and code takes them on its own shard alone. Counting those as locks on everything would fail all open writers for each `DO` block or temporary table. A new primary knows no locks of earlier terms, which matters to readers that may outlive a failover, as at `READ COMMITTED`. `FOR SHARE` holds on every path.
+**What stayed open.** Only locks that a claim names count: `LOCK`, and DDL on ordinary tables. Of other locks a shard other than 0 does not know the table, and code takes them on its own shard alone. Counting those as locks on everything would fail all open writers for each `DO` block or temporary table. A new primary knows no locks of earlier terms, which matters to readers that may outlive a failover, as at `READ COMMITTED`. `FOR SHARE` holds on every path.
 
 **Cost.** A transaction that locks a table after its snapshot has more commits to see, and so restarts a little more often. A transaction that read a table before a migration locked and filled it, and writes it afterwards, gets 40001 at either level, where PostgreSQL makes the migration wait. `LOCK` of a plain table in the default mode needs every shard. The link version rose to 5.
 
-**Test.** `TestLockSeesAHolderThatOnlyReadItsTable`, `TestLockBehindAReaderThatWritesOnAnotherShard` and `TestReaderCommitsBesideALockThatMissesNothing` in `test/transactions`. `TestLockInAFunctionBehindAReader` shows what stays, and is marked as a known bug.
+**Test.** `TestLockSeesAHolderThatOnlyReadItsTable`, `TestLockBehindAReaderThatWritesOnAnotherShard` and `TestLockInAFunctionBehindAReader` in `test/transactions`.

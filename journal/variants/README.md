@@ -14,6 +14,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [read-cache](read-cache.patch), which loses updates | 6af32b8 | [epochs](../epochs.md), [the bug](../bugs/read-cache-loses-update.md) |
 | [old-transactions-hurry](old-transactions-hurry.patch), with `PRESS=15ms` | 18064c6 | [epochs](../epochs.md) |
 | [nests-for-gateways](nests-for-gateways.patch) | 949a3d8 | [cores](../cores.md) |
+| [late-lock-trial](late-lock-trial.patch), which misses code's locks | 55ffa9f | [table-locks](../table-locks.md) |
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |

@@ -283,6 +283,7 @@ func TestALongTransactionMeetsOnlyLocksFromItsOwnTime(t *testing.T) {
 	for range 90 {
 		s.do(strings.Repeat("BEGIN; INSERT INTO @t_other VALUES (@0); COMMIT;", 100))
 	}
+	spared.do("SELECT count(*) FROM @t_sales")
 	spared.do("INSERT INTO @t_other VALUES (@0); COMMIT")
 	passed.want("INSERT INTO @t_other VALUES (@0); COMMIT", "", "40001")
 }

@@ -183,6 +183,7 @@ func TestReadThatHasWaitedForALockSeesItsHolder(t *testing.T) {
 		{wrote, scan + ", @t_plain", "@t_sales"},
 		{wrote, scan + ", @t_plain", "@t_plain"},
 		{wrote, "DECLARE c CURSOR FOR SELECT open FROM @t_sales, generate_series(1, 100000); FETCH c", "@t_sales"},
+		{readCommitted, "DECLARE c CURSOR FOR SELECT unnest(array_fill(open, ARRAY[100000])) FROM @t_sales WHERE id = @0; FETCH c; CLOSE c", "@t_sales"},
 	} {
 		begin, read := c[0], c[1]
 		s.do("UPDATE @t_sales SET open = true")

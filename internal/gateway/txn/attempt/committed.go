@@ -54,6 +54,11 @@ func (a *Attempt) imports(s *Statement) bool {
 func (a *Attempt) chooseCommittedSight(r *Run) error {
 	w, v := &r.wave, &a.view
 	if r.standsAlone(w.from) {
+		// A cursor may be closed before its shard has told which snapshot it took, and a commit must know that.
+		mayCommit := !w.last && !a.options.ReadOnly
+		if r.Pauses && mayCommit && r.stepsWhile(w.from, func(s *Statement) bool { return !s.Blind() && a.imports(s) }) >= w.to {
+			w.sight = shared
+		}
 		return nil
 	}
 	// The volatile triggers of a COPY take a snapshot for each of their statements anyway, unless they run on every copy of a table.

@@ -153,7 +153,7 @@ func (a *Attempt) readAt(c *Call, done *shardwire.Done) timestamp.Timestamp {
 	if followsLocks {
 		at = timestamp.Max(at, done.HeldAt)
 	}
-	return cmp.Or(at, r.Clock) // a cursor that is closed early has no answer
+	return cmp.Or(at, r.Clock) // a call that is given up has no answer
 }
 
 // locksToCommit returns Request.TableLocks for a call that prepares or commits.

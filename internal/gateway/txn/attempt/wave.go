@@ -152,7 +152,7 @@ func (a *Attempt) planWave() error {
 	case len(w.gated) > 0:
 		a.goTo(holding)
 		a.sendSavepoints(w.gated)
-	case a.needsTick(w) || a.wouldLockInVain(r) || a.mayLackDate(r):
+	case a.needsTick(w) || a.wouldLockInVain(r):
 		a.askTick()
 	}
 	return nil
@@ -162,11 +162,6 @@ func (a *Attempt) planWave() error {
 func (a *Attempt) wouldLockInVain(r *Run) bool {
 	_, silent := a.env.Oracle()
 	return silent && r.Changes() && !slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.holds })
-}
-
-// mayLackDate reports whether r may be closed before its shard has told which snapshot it took. A tick is then the best date for its reads.
-func (a *Attempt) mayLackDate(r *Run) bool {
-	return r.pauses() && r.wave.sight == own && !r.wave.last && !a.options.ReadOnly
 }
 
 // pauses reports whether the wave may have more rows than its client takes at once.
