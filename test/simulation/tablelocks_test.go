@@ -158,3 +158,39 @@ func (o *order) earlierLockers(r *result, tries []*try) (commits []*point) {
 	}
 	return commits
 }
+
+var lockDirections = []direction{
+	{"before any election, a table is locked after its reader has voted", []int{0}, func(s *stage) {
+		s.voteEarly()
+		s.run(20, successorGateway, attempt.ReadCommitted, s.lockAccounts(), s.do(read, ticketsOf(0)))
+	}},
+	{"the same, by code", []int{0}, func(s *stage) {
+		s.voteEarly()
+		s.delay(messengerGateway, 1, 400) // the home decides before it hears of the lock
+		call := s.do(callCode, account(0))
+		call[0].unproved, call[0].body = true, []*op{s.lockAccounts()[0], s.do(read, ticketsOf(0))[0]}
+		s.run(20, messengerGateway, attempt.ReadCommitted, call)
+	}},
+	{"a table is locked, and its reader writes on the successor", []int{0}, func(s *stage) {
+		s.delay(readerGateway, 1, 100)
+		s.run(0, readerGateway, attempt.ReadCommitted, s.do(read, account(0)), s.do(read, ticketsOf(1)), s.do(insert, s.newRow(tickets, 0)))
+		s.run(5, successorGateway, attempt.ReadCommitted, s.lockAccounts(), s.do(read, ticketsOf(0)))
+		s.at(50, func() { s.cast[readerGateway].links[0] = nil })
+	}},
+}
+
+func (w *world) lockAccounts() statement {
+	lock := w.do(lockTable, wholeTable(accounts))
+	for _, o := range lock {
+		o.mode = accessExclusive
+	}
+	return lock
+}
+
+// voteEarly has a reader of the accounts prepare a ticket on shard 0, long before its home hears of the commit.
+func (s *stage) voteEarly() {
+	s.election, s.primaries[1].callsDue = 4000, 0
+	s.delay(readerGateway, 0, 10)
+	s.run(0, readerGateway, attempt.ReadCommitted, s.do(insert, s.newRow(tickets, 1)), s.do(read, account(0)), s.do(insert, s.newRow(tickets, 0)))
+	s.at(5, func() { s.delay(readerGateway, 1, 200) })
+}

@@ -79,10 +79,24 @@ func (c *Core) announce(b *Branch) bool {
 	}
 	last, pending := c.Ledger.Holders(&b.sight, b.Request.TableLocks)
 	if pending != nil {
-		return c.follow(b, pending)
+		return c.outwait(b, pending)
 	}
 	b.Done.Floor = last
 	return c.conclude(b)
+}
+
+// outwait is follow for an entry that has to end, whatever its timestamp. It is no use to ask its home for a later one.
+func (c *Core) outwait(b *Branch, e *commit.Entry) bool {
+	deadline := b.since + commitPatience
+	if c.now >= deadline {
+		return c.fail(b, inDoubt())
+	}
+	if b.hold != nil && e.State == commit.Decided && b.hold.Stops(e) {
+		c.openGate(b) // or each would wait for the other
+	}
+	c.join(b, entryResource(e))
+	c.waits.SetAlarm(&b.wait, deadline)
+	return false
 }
 
 // clearReads comes once before a prepare or commit. It finds out what passed cannot wait for.
@@ -138,7 +152,7 @@ func (c *Core) awaitUnlocked(b *Branch) (waits, moved bool) {
 	}
 	for _, e := range c.Ledger.Pending() {
 		if c.committing[e].locks.unlocked {
-			return true, c.follow(b, e)
+			return true, c.outwait(b, e)
 		}
 	}
 	if c.now >= b.since+commitPatience {
