@@ -134,7 +134,7 @@ var plantedBugs = []struct {
 	{"a shard does not tell that a row has changed lately", snapshots,
 		edit{ledgerDir + "recheck.go", "return !s.Sure.IsZero() &&", "return false &&"}},
 	{"a commit travels with a statement that may need a snapshot", solitude,
-		edit{attemptDir + "finish.go", "r.wave.sight == unneeded && !a.mayGamble()", "false"}},
+		edit{attemptDir + "fuse.go", "r.wave.sight == unneeded && !a.mayGamble()", "false"}},
 	{"a hold outlasts its statement's wait for a lock", promptness,
 		edit{coreDir + "holds.go", "if seen.Blocked && !b.Request.Flags.Has(shardwire.KeepsHold) {", "if false {"}},
 	{"probes are not passed on", progress,

@@ -167,7 +167,7 @@ func (a *Attempt) chooseSight(r *Run) error {
 func (a *Attempt) pinsInParallel(r *Run) bool {
 	parts := r.statements()
 	spans := slices.ContainsFunc(parts, func(s Statement) bool { return s.Shard != parts[0].Shard })
-	fuses := r.wave.last && r.Commit && r.Alone && a.preparesAtOnce(r)
+	fuses := r.endsWithCommit() && a.preparesAtOnce(r)
 	return spans && !fuses && slices.ContainsFunc(parts, func(s Statement) bool { return s.Pins() })
 }
 
