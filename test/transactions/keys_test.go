@@ -74,6 +74,10 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 			remove, "UPDATE t SET id = 1 WHERE id = (SELECT min(g) FROM generate_series(1, 20) g WHERE sluice.shard_of(g) <> sluice.shard_of(1))",
 		},
 		"rows for several shards": {table + "SELECT create_distributed_table('t', 'id');" + row, remove, "INSERT INTO t VALUES (1), (2), (3), (4), (5), (6)"},
+		"key without the shard key": {
+			"CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE); SELECT create_distributed_table('t', 'id'); INSERT INTO t VALUES (1, 5)",
+			remove, "INSERT INTO t VALUES (2, 5)",
+		},
 		"view of a distributed table": {
 			table + "SELECT create_distributed_table('t', 'id'); CREATE VIEW v AS TABLE t;" + row, remove, "INSERT INTO v VALUES (1)",
 		},
