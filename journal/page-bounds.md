@@ -43,6 +43,10 @@ The files can also be *ahead* of the bounds: truncated, or with a bit set again.
 
 A commit is logged before it is entered in the commit log, and may have to read that page first. At first we excused each commit until a list of running transactions had left it out. Those come every 15 s, and we guessed that no page would leave the buffers so soon. The guard's own test stored a count of 0 for 2,000 rows. Now a page that lacks only such commits makes the node ask which are still running. None can end while the read waits, so the answer is exact for all but subtransactions.
 
+Subtransactions' parents were at first asked for only from their commit on. A model testing this zeroed one page under an open transaction, and a reader marked 2,048 of its rows as dead. The WAL lists open subtransactions only after each 64. So when a page lacks the parent of any id that is writing, the node asks the same question. An id that is no transaction's, and whose end is not in the WAL after a flush, is a subtransaction's.
+
+The same model flipped a bit. We had left bad checksums to PostgreSQL, whose error `EXCEPTION WHEN OTHERS` catches, and the handler's value was committed. Now such a page stops the read too, except in a shard of one. There it would take away all the data for one page.
+
 ## Across restarts
 
 `sluice_bounds` is a journal of changes, in frames whose checksums are chained. Any prefix that ends in a mark is a state that was saved, with its position and timeline. A torn end gives an earlier state, and anything worse gives none. It is written anew once it is twice the size of its contents.
@@ -52,6 +56,8 @@ A commit is logged before it is entered in the commit log, and may have to read 
 | Write only bounds that a checkpoint has passed | The slot would have to keep a whole cycle more of WAL. So later bounds are written too, and each start drops them by the control file's checkpoint before it uses any. |
 | A file with 8 bytes at each page's place | A loss of power leaves it in no one state, and a truncation could be lost beside a later bound. |
 | 4 bytes a page, relative to its neighbours | A cold page beside a hot one would lose its position. |
+
+Dropping a page's later bound also dropped the bits of its map that *earlier* records had cleared, so after a restart the busiest pages had none. That model counted 2,000 rows for 500. Those bits are now set aside, and come back unless a record since the checkpoint is what cleared them.
 
 A copy or a rewind drops its own bounds, and fetches its source's journal once that has vouched. It judges nothing until it is consistent, and then takes that journal as a restart would. Positions that the source had only read from its disk become "not zeros", since hints give each member's pages other positions. The scrub fills in whatever is unknown: after a restore, an upgrade or a gap in the WAL. The notes of 0.3.0 are read once and replaced.
 
@@ -82,7 +88,7 @@ The node learns of a change from the WAL, or by seeing it on the disk. If neithe
 
 Trapping writes would close the first two, at 12 to 27 µs for each.
 
-One more is left by choice. If the node cannot log in within 2 s to ask for the running transactions, a page that lacks only commits of the last 15 s passes.
+One more is left by choice. If the node cannot log in within 2 s to ask for the running transactions, a page passes that lacks only commits of the last 15 s, or parents that no record lists.
 
 ## Tests
 

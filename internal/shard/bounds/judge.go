@@ -12,9 +12,9 @@ type Loss struct {
 	Page int
 	// RestsOn, if not zero, is a position that the rest of the WAL must reach for that.
 	RestsOn wal.LSN
-	// MayBeEnding says that it lacks only commits that may be waiting for this very read. NoteRunning can tell.
-	MayBeEnding bool
-	how         string
+	// Doubtful says that it lacks only entries that running transactions need not have. NoteParents can tell.
+	Doubtful bool
+	how      string
 }
 
 func (l *Loss) String() string { return fmt.Sprintf("page %d of %s, which %s", l.Page, l.File, l.how) }
@@ -49,13 +49,26 @@ func (s *Set) JudgeRead(f File, page int, content []byte, redo wal.LSN) *Loss {
 	}
 }
 
-// judgeData leaves an unreadable page to PostgreSQL.
+// judgeData does not leave an unreadable page to PostgreSQL, whose error stored code could catch, unless there is no better copy.
 func (s *Set) judgeData(f File, page int, content Page) *Loss {
+	switch known := s.tables[relationOf(f)].bound(f.Block(page)); {
+	case known&grades == 0:
+		return nil
+	case !content.IsReadable(f.Block(page), s.HasChecksums):
+		if s.Alone {
+			return nil
+		}
+		return &Loss{File: f, Page: page, how: "is unreadable"}
+	}
+	return s.judgeReadable(f, page, content)
+}
+
+func (s *Set) judgeReadable(f File, page int, content Page) *Loss {
 	known := s.tables[relationOf(f)].bound(f.Block(page))
 	switch {
-	case known != 0 && s.lacksHalf(content):
+	case known&grades != 0 && s.lacksHalf(content):
 		return &Loss{File: f, Page: page, how: "ends in zeros"}
-	case known.allows(content) || !content.IsReadable(f.Block(page), s.HasChecksums):
+	case known.allows(content):
 		return nil
 	case content.isNew():
 		return &Loss{File: f, Page: page, how: "is zeros"}
@@ -129,6 +142,9 @@ func (s *Set) JudgeStored(f File, page int, content []byte, redo wal.LSN) *Loss 
 	if !isStored {
 		return nil
 	}
+	if f.kind == relationData && len(content) == PageSize {
+		return s.judgeReadable(f, page, content)
+	}
 	return s.JudgeRead(f, page, content, redo)
 }
 
@@ -165,7 +181,7 @@ func (s *Set) SettledPages(redo wal.LSN) map[File][]int {
 	pages := map[File][]int{}
 	for key, t := range s.tables {
 		for block := 0; !key.kind.isLog() && block < t.length; block++ {
-			if b := t.bound(block); b != 0 && b.isSettled(redo) {
+			if b := t.bound(block); b&grades != 0 && b.isSettled(redo) {
 				key.segment = uint32(block / filePages)
 				pages[key] = append(pages[key], block%filePages)
 			}

@@ -1,9 +1,7 @@
 package bounds
 
 import (
-	"maps"
 	"math/bits"
-	"slices"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -18,20 +16,6 @@ func (k kind) stride() int { return 1 + int(k.entries()+63)/64 }
 // locate returns the file of a log's page, and the index of the page's first word.
 func (k kind) locate(page uint32) (_ File, first int) {
 	return File{kind: k, segment: page / logPages}, int(page%logPages) * k.stride()
-}
-
-// inFlight has what a primary has logged and may not have done yet. It may have to read the page first.
-type inFlight struct {
-	// ending transactions have their commit records, and no list of the running ones has left them out since.
-	ending, endingChildren wal.Xids
-	// creating has the multixact of each transaction's last record, where that made one.
-	creating map[uint32]multiXact
-	// building has, by transaction, how far the pages reach that it logs before it writes them.
-	building map[uint32]map[File]int
-}
-
-func newInFlight() inFlight {
-	return inFlight{wal.Xids{}, wal.Xids{}, map[uint32]multiXact{}, map[uint32]map[File]int{}}
 }
 
 type multiXact struct{ id, offset, members uint32 }
@@ -82,31 +66,33 @@ func (s *Set) noteEntries(r *wal.Record, replayed bool) {
 		if !replayed {
 			s.ending.Add(e.Xid)
 			e.EachChild(s.endingChildren.Add)
-			e.EachChild(func(xid uint32) { require(parentLog, xid) })
 		}
 	} else if running, ok := r.Running(); ok {
 		s.land(running)
 	}
+	if !replayed {
+		s.noteChildren(r)
+	}
 }
 
-// land forgets the transactions that have ended.
-func (f *inFlight) land(running wal.Running) {
-	hasEnded := func(xid uint32) bool { return int32(xid-running.Oldest) < 0 } // it ran at the list before
-	maps.DeleteFunc(f.creating, func(xid uint32, _ multiXact) bool { return hasEnded(xid) })
-	maps.DeleteFunc(f.building, func(xid uint32, _ map[File]int) bool { return hasEnded(xid) })
-	f.NoteRunning(running.Next, running.Listed)
-}
-
-// NoteRunning takes the news that all transactions before next have ended, but for some and their subtransactions.
-func (f *inFlight) NoteRunning(next uint32, running []uint32) {
-	still := slices.DeleteFunc(slices.Clone(running), func(xid uint32) bool { return !f.ending.Has(xid) })
-	f.ending.RemoveBefore(next)
-	for _, xid := range still {
-		if f.ending.Add(xid); int32(xid-next) < 0 {
-			next = xid
+// noteChildren takes a primary's own record, since replay leaves out most subtransactions' parents.
+func (s *Set) noteChildren(r *wal.Record) {
+	const assignment = 0x50
+	require := func(xid uint32) { s.require(parentLog, xid, r) }
+	switch {
+	case r.Xid != 0 && (r.Manager == wal.HeapManager || fills(r)):
+		s.writing.Add(r.Xid)
+	case r.Commits():
+		r.Ending(s.Version).EachChild(require)
+		fallthrough
+	case r.Aborts():
+		r.Ending(s.Version).EachXid(s.writing.Remove)
+	case r.Manager == wal.TransactionManager && r.Info == assignment: // which comes after each 64
+		w := wal.Words(r.Data)
+		for w.Skip(2); len(w) > 0; {
+			require(w.Next())
 		}
 	}
-	f.endingChildren.RemoveBefore(next) // each follows its parent
 }
 
 func (s *Set) foreseeEntries(r *wal.Record) {
@@ -155,6 +141,7 @@ func (s *Set) zero(k kind, page uint32, at wal.LSN) {
 
 // Abandon forgets the logs' pages that rest on records after a position, which replay will never meet.
 func (s *Set) Abandon(after wal.LSN) {
+	s.setAside = nil
 	for file, t := range s.tables {
 		for page := 0; file.kind.isLog() && page < logPages; page++ {
 			if wal.LSN(t.word(page*file.kind.stride())) > after {
@@ -202,7 +189,12 @@ func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss
 	// A checkpoint waits for the commits that were logged before it.
 	mayBeEnding := f.kind == commitLog && changed > redo
 	for word := range f.kind.stride() - 1 {
-		missing := t.word(first + word)
+		required := t.word(first + word)
+		missing := required
+		if xids := f.entry(page, word, 1) / 64; f.kind == parentLog {
+			required |= s.writing[xids] & s.children[xids]
+			missing |= s.writing[xids] &^ s.parents[xids]
+		}
 		if missing == 0 {
 			continue
 		}
@@ -211,7 +203,8 @@ func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss
 				loss = &Loss{File: f, Page: page, RestsOn: changed, how: "lacks an entry"}
 			}
 			xid := f.entry(page, word, missing)
-			if loss.MayBeEnding = mayBeEnding && (s.ending.Has(xid) || s.endingChildren.Has(xid)); !loss.MayBeEnding {
+			isEnding, mayBeParent := mayBeEnding && (s.ending.Has(xid) || s.endingChildren.Has(xid)), required&missing&-missing == 0
+			if loss.Doubtful = isEnding || mayBeParent; !loss.Doubtful {
 				return loss
 			}
 		}

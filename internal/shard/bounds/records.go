@@ -124,6 +124,7 @@ func clearedBy(r *wal.Record, b *wal.Block) bound {
 
 // Note takes the next record that PostgreSQL has replayed, or else written.
 func (s *Set) Note(r *wal.Record, replayed bool) {
+	s.recall(r)
 	s.Unfinished.note(r, s.Version)
 	s.noteRemovals(r)
 	s.noteEntries(r, replayed)
@@ -144,6 +145,28 @@ func (s *Set) Note(r *wal.Record, replayed bool) {
 			s.put(t, block, uint64(boundAt(t.bound(block).position(), written)))
 		}
 	}
+}
+
+// recall brings back the flags that were set aside, once all records that could have set them since the checkpoint have been met, and have not.
+func (s *Set) recall(r *wal.Record) {
+	if len(s.setAside) == 0 {
+		return
+	}
+	for i := range r.Blocks {
+		b := &r.Blocks[i]
+		key, _ := keyOf(b.Relation)
+		if at := (place{key, int(b.Number)}); b.Fork == 0 && s.setAside[at] != 0 {
+			s.setAside[at] &^= clearedBy(r, b)
+		}
+	}
+	if r.End < s.loaded {
+		return
+	}
+	for at, cleared := range s.setAside {
+		t := s.table(at.file)
+		s.put(t, at.number, uint64(t.bound(at.number)|cleared))
+	}
+	s.setAside = nil
 }
 
 func (s *Set) noteLength(r *wal.Record, t *table, pages int, grade bound, replayed bool) {
@@ -231,6 +254,7 @@ func (s *Set) noteRemovals(r *wal.Record) {
 // may be ahead of replay, and replay is always a little ahead of the Set. So it drops what the record may have undone already,
 // what replay has yet to do again, and the bound of the suspected page if there is one and the record replaces it.
 func (s *Set) Foresee(r *wal.Record, suspected *Loss) {
+	s.recall(r)
 	s.noteRemovals(r)
 	s.foreseeEntries(r)
 	for i := range r.Blocks {

@@ -66,6 +66,9 @@ type Set struct {
 	tables map[File]*table
 	// began is the position from which this Set itself has seen every record.
 	began wal.LSN
+	// loaded is the position of the journal that it came from. setAside has the flags for the visibility map that RollBack has taken away.
+	loaded   wal.LSN
+	setAside map[place]bound
 	inFlight
 	changes
 }
@@ -77,6 +80,8 @@ type Server struct {
 	HasChecksums bool
 	// DatesVisible says that a table's page gets a new position when it becomes all visible.
 	DatesVisible bool
+	// Alone says that no other member has the data.
+	Alone bool
 }
 
 // New returns a Set that knows nothing, and takes records from a position on.
@@ -174,7 +179,7 @@ func (s *Set) Tidy(redo wal.LSN) {
 // RollBack makes a loaded Set fit to take the records from a finished checkpoint's redo point on. A crash may
 // have taken back any later write. The logs' later entries stay, since Foresee or Abandon can tell which they are.
 func (s *Set) RollBack(redo wal.LSN) {
-	s.began = redo
+	s.began, s.setAside = redo, map[place]bound{}
 	for _, t := range s.tables {
 		if t.file.kind == parentLog {
 			s.truncate(t, 0) // PostgreSQL clears that at each start
@@ -186,9 +191,12 @@ func (s *Set) RollBack(redo wal.LSN) {
 		t.each(func(block int, word uint64) {
 			if bound(word).isSettled(redo) {
 				settled = max(settled, block+1)
-			} else {
-				s.put(t, block, 0)
+				return
 			}
+			if cleared := bound(word) & (hidden | thawed); cleared != 0 {
+				s.setAside[place{t.file, block}] = cleared
+			}
+			s.put(t, block, 0)
 		})
 		s.truncate(t, settled)
 	}

@@ -83,7 +83,7 @@ var first = parsed("base/5/1")
 
 func expectLoss(t *testing.T, wanted bool, loss *Loss, what string) {
 	t.Helper()
-	if (loss != nil && !loss.MayBeEnding) != wanted {
+	if (loss != nil && !loss.Doubtful) != wanted {
 		t.Errorf("%s: the loss is %v", what, loss)
 	}
 }

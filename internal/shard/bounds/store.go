@@ -190,6 +190,7 @@ func Load(server Server, journal io.ReaderAt) (_ *Set, at Marks, size int64, err
 		err = ErrNotWhole
 	}
 	clear(s.resized)
+	s.loaded = at.Noted.LSN
 	return s, at, size, err
 }
 

@@ -74,12 +74,13 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), askTime)
 	defer cancel()
 	var flushed wal.LSN
-	if !loss.MayBeEnding {
+	if !loss.Doubtful {
 		flushed = t.server.Flush(ctx) // before 15.11, 16.7 and 17.3, a primary may truncate a file first
-	} else if next, running, err := t.server.Transactions(ctx); err == nil {
-		t.withSet(func() { t.set.NoteRunning(next, running) })
+	} else if running, at, err := t.server.Transactions(ctx); err == nil {
+		flushed = at
+		t.withSet(func() { t.set.NoteParents(running.Next, running.Listed) })
 	}
-	if loss, err = t.lookAhead(test, flushed); loss != nil && loss.MayBeEnding {
+	if loss, err = t.lookAhead(test, flushed); loss != nil && loss.Doubtful {
 		return nil, nil
 	}
 	return loss, err

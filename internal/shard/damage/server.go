@@ -25,8 +25,8 @@ type Server interface {
 	Running() bool
 	// Connect logs in to the clients' database, or else to postgres. It returns nil if that does not exist yet.
 	Connect(ctx context.Context, clients bool) (*pgconn.PgConn, error)
-	// Transactions says that all of a primary's before next have ended, but for some and their subtransactions.
-	Transactions(ctx context.Context) (next uint32, running []uint32, err error)
+	// Transactions lists a primary's, without their subtransactions, and then flushes its WAL.
+	Transactions(ctx context.Context) (_ wal.Running, flushed wal.LSN, _ error)
 
 	// History returns that of the newest timeline that has any WAL. A read of PostgreSQL's may be waiting for it.
 	History() (wal.History, error)

@@ -60,6 +60,9 @@ func (t *Tracker) testStored(file bounds.File, page int) test {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
+		if mayBeHalfWritten := !file.IsLog() && !bounds.Page(content).IsReadable(file.Block(page), t.options.HasChecksums); mayBeHalfWritten {
+			return nil, nil
+		}
 		return t.set.JudgeStored(file, page, content[:n], t.control.Redo), nil
 	}
 }

@@ -319,3 +319,65 @@ func TestLatestCommitsMustBeThereAtTheNextRead(t *testing.T) {
 		})
 	}
 }
+
+// A reader would take the subtransaction for crashed, and mark its rows as dead for good.
+func TestLostParentOfAnOpenSubtransactionStopsTheNextRead(t *testing.T) {
+	const insert = "DO $$BEGIN FOR i IN 1..%d LOOP BEGIN INSERT INTO %s VALUES (i); EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$"
+	for name, c := range map[string]struct {
+		children int
+		spoiled  bool
+	}{"a sound log": {3, false}, "so few that no record lists them": {3, true}, "many": {640, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := smallOptions(t)
+			o.SharedBuffers = "16MB"
+			a, file := primaryWith(t, o), dataDir+"/pg_subtrans/0000"
+			a.sql("CREATE TABLE t (v int); CREATE TABLE other (v int)")
+			writer, undone := a.session(), a.session()
+			must(query(a.ctx, writer, "BEGIN; INSERT INTO t VALUES (0);"+fmt.Sprintf(insert, c.children, "t")))
+			must(query(a.ctx, undone, "BEGIN; INSERT INTO t VALUES (0)"))
+			a.sql("BEGIN; INSERT INTO t VALUES (0); PREPARE TRANSACTION 'p'")
+			must(query(a.ctx, a.session(), "BEGIN;"+fmt.Sprintf(insert, 80000, "other")))
+			if a.sql(flushLog); c.spoiled {
+				a.overwrite(file, 0, zeroPage[:])
+			}
+			row, err := query(a.ctx, undone, "ROLLBACK; SELECT count(*) FROM t")
+			if c.spoiled {
+				a.expectStopped(file, row, err)
+			} else if err != nil || must(query(a.ctx, writer, "COMMIT; SELECT count(*) FROM t"))[0] != "4" {
+				t.Errorf("rows are lost, or the read gave %v", err)
+			}
+		})
+	}
+}
+
+func TestStoredCodeCannotCatchABadChecksum(t *testing.T) {
+	a := primaryWith(t, smallOptions(t))
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+	a.evict()
+	file := a.fileOf("t")
+	page := must(a.root.ReadFile(file))[:pageSize]
+	page[5000] ^= 1
+	a.overwrite(file, 0, page)
+	row, err := query(a.ctx, a.session(), "DO $$BEGIN PERFORM count(*) FROM t; EXCEPTION WHEN others THEN END$$")
+	a.expectStopped(file, row, err)
+}
+
+// The table's page changes again after the checkpoint, so its own bound does not outlast the crash.
+func TestClearedBitsOfAMapOutlastARestart(t *testing.T) {
+	a := primaryWith(t, smallOptions(t))
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+	a.sql("VACUUM t")
+	a.checkpoint()
+	file := a.fileOf("t") + visibilityMap
+	older := must(a.root.ReadFile(file))
+	a.sql("DELETE FROM t WHERE v = 1")
+	a.checkpoint()
+	a.sql("DELETE FROM t WHERE v = 2")
+	check(a.search.tracker.Save())
+	a = a.restartNode()
+	a.overwrite(file, 0, older)
+	a.promote(3)
+	row, err := query(a.ctx, a.session(), "VACUUM t")
+	a.expectStopped(file, row, err)
+}

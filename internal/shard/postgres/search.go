@@ -83,7 +83,7 @@ func (t *search) prepare(ctx context.Context, c control) error {
 	guard, _ := s.Guard()
 	logsHints, replaysThem := s.Replicated || c.hasChecksums(), s.Install.Version > 15 || s.Install.Minor >= 2
 	t.tracker, err = damage.OpenTracker(t, damage.Options{
-		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem},
+		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem, Alone: !s.Replicated},
 		Dir:    s.data(), Copied: s.exists(labelFile), Led: s.led, Guarded: guard == GuardOn,
 		SaveBytes: uint64(s.maxWALMB()) << 20 / 8,
 	})
@@ -194,18 +194,22 @@ func (t *search) Flush(ctx context.Context) wal.LSN {
 	return max(flushed, log.stream.Written())
 }
 
-// Transactions implements damage.Server. A snapshot leaves out vacuum's, which has its lock like any other.
-func (t *search) Transactions(ctx context.Context) (next uint32, running []uint32, err error) {
+// Transactions implements damage.Server. A snapshot leaves out vacuum's.
+func (t *search) Transactions(ctx context.Context) (_ wal.Running, flushed wal.LSN, err error) {
 	text, err := t.askAside(ctx, `SELECT array_to_string(pg_snapshot_xmax(s)::xid || ARRAY(SELECT pg_snapshot_xip(s)::xid) ||
-		ARRAY(SELECT transactionid FROM pg_lock_status() WHERE mode = 'ExclusiveLock'), ' ') FROM pg_current_snapshot() s`)
+		ARRAY(SELECT backend_xid FROM pg_stat_get_activity(NULL)), ' ') || ';' || pg_logical_emit_message(true, 'sluice', '')
+		FROM pg_current_snapshot() s`)
 	if err != nil {
-		return 0, nil, err
+		return wal.Running{}, 0, err
 	}
-	for field := range strings.FieldsSeq(text) {
+	list, position, _ := strings.Cut(text, ";")
+	var xids []uint32
+	for field := range strings.FieldsSeq(list) {
 		xid, _ := strconv.ParseUint(field, 10, 32)
-		running = append(running, uint32(xid))
+		xids = append(xids, uint32(xid))
 	}
-	return running[0], running[1:], nil
+	flushed, err = wal.ParseLSN(position)
+	return wal.Running{Next: xids[0], Listed: xids[1:], Overflowed: true}, flushed, err
 }
 
 // SecureWAL implements damage.Server.
