@@ -24,7 +24,9 @@ func TestASavepointDoesNotHideTheLossOfABranch(t *testing.T) {
 			s.want("UPDATE @t SET n = n - 1 WHERE id IN (@0, @1) AND n < 70", "", "23514")
 			other.AwaitBlocked(id)
 			other.do(rival)
-			other.Await("0", "SELECT count(*) FROM sluice.lock_waits")
+			// Until the branch is gone, the rollback's cancel could come first, and rightly save it.
+			shard := testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 1)))
+			shard.Await("0", s.names.Replace("SELECT count(*) FROM pg_locks WHERE relation = 'public.@t'::regclass"))
 			s.want("ROLLBACK TO fee", "", "40001")
 			s.do("COMMIT")
 			s.want("SELECT count(*) FROM @t WHERE n = 70", "0", "")
