@@ -102,7 +102,7 @@ type Done struct {
 	Floor timestamp.Timestamp
 	// HeldAt, unless zero, is a time at which the branch had its statements' weak locks. It follows those tables' earlier lockers.
 	HeldAt timestamp.Timestamp
-	// TableLocks has all those of a branch whose statements MayLockTables, without times.
+	// TableLocks has all those of the backend, without times, after ListsLocks or statements that MayLockTables.
 	TableLocks []TableLock
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp

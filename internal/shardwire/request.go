@@ -208,6 +208,8 @@ const (
 	OnlyLocks
 	// Renewable says that the statements only read, and can be given a later snapshot if this one is Outdated.
 	Renewable
+	// ListsLocks asks for Done.TableLocks.
+	ListsLocks
 )
 
 // Has reports whether any of the given flags is set.

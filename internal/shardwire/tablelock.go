@@ -62,7 +62,7 @@ func AnyKeptOut(strong, weak []TableLock) bool {
 type TableUse struct {
 	Table uint32
 	Mode  LockMode
-	// Unsure says that only a trigger, a foreign key or a partition would take it, so that a locker may rightly pass it.
+	// Unsure says that the statement does not name the table so, and may never come to it: a partition can be pruned, and code can return early.
 	Unsure bool
 }
 

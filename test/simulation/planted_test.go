@@ -88,7 +88,7 @@ var plantedBugs = []struct {
 	{"statements run on before the locks ahead of them are known", lockRule,
 		edit{coreDir + "statements.go", "return max(i, hider+1)", "break"}},
 	{"a commit forgets the tables that it has read", lockRule,
-		edit{attemptDir + "tablelocks.go", "	a.noteReads(c, read)\n", ""}},
+		edit{attemptDir + "tablelocks.go", "	a.noteReads(c, done, read)\n", ""}},
 	{"a statement that matched no row holds nothing", lockRule,
 		edit{attemptDir + "tablelocks.go", "|| !s.Changes() || done.HasXid:", "|| true:"}},
 	{"a locker need not see the holders that an announcement finds", lockRule,

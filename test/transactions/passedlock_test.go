@@ -16,6 +16,8 @@ func (s *session) withRelations() *session {
 		CREATE TABLE @t_new PARTITION OF @t_days FOR VALUES IN (2);
 		CREATE FUNCTION @t_lock(really bool) RETURNS void LANGUAGE plpgsql AS 'BEGIN IF really THEN LOCK @t_plain; END IF; END';
 		CREATE FUNCTION @t_count() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM @t_plain';
+		CREATE FUNCTION @t_peek(really bool) RETURNS void LANGUAGE plpgsql STABLE AS 'BEGIN IF really THEN PERFORM FROM @t_plain; END IF; END';
+		CREATE TABLE @t_parts (id int) PARTITION BY LIST (id); CREATE TABLE @t_part PARTITION OF @t_parts DEFAULT; SELECT create_distributed_table('@t_parts', 'id');
 		CREATE PROCEDURE @t_empty() LANGUAGE plpgsql AS 'BEGIN TRUNCATE @t_old; END'`)
 	return s
 }
@@ -64,6 +66,9 @@ func TestWriterRestartsIfATableThatItReadWasLocked(t *testing.T) {
 		{"SELECT @t_count()", "SELECT @t_lock(true)"},
 		{"TABLE @t_plain", "BEGIN; SELECT @t_lock(true)", "COMMIT"},
 		{"TABLE @t_days", "CALL @t_empty()"},
+		{"SELECT FROM @t_days WHERE id = 1", "TRUNCATE @t_old"},
+		{"SELECT FROM @t_parts WHERE id = @2", "TRUNCATE @t_part"},
+		{"SELECT @t_peek(true)", "TRUNCATE @t_plain"},
 		{"SELECT FROM @t_copied, @t WHERE @t.id = @2", "DO 'BEGIN LOCK @t_copied; END'"},
 	})
 	s.want("SELECT count(*) FROM @t_other WHERE id = @1", "0", "")
@@ -88,6 +93,9 @@ func TestWriterCommitsAcrossLocksThatDoNotCount(t *testing.T) {
 		{"TABLE @t_new", "BEGIN; LOCK @t_old; COMMIT"},
 		{"TABLE @t_new", "BEGIN; LOCK ONLY @t_days; COMMIT"},
 		{"TABLE @t_new", "CALL @t_empty()"},
+		{"SELECT FROM @t_days WHERE id = 2", "TRUNCATE @t_old"},
+		{"UPDATE @t_days SET id = id WHERE id = 2", "TRUNCATE @t_old"},
+		{"SELECT @t_peek(false)", "TRUNCATE @t_plain"},
 		{"TABLE @t_report", "REFRESH MATERIALIZED VIEW CONCURRENTLY @t_report"},
 	})
 }

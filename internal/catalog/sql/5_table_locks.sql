@@ -1,18 +1,15 @@
 -- Gateways and nodes name a locked table by its OID on shard 0. Only its description ties that to another shard's.
 -- Under an old snapshot the descriptions are as old as the names in pg_class, so a later renaming does no harm.
 
--- Shard 0's OID for one of the users' relations, or null.
-CREATE FUNCTION sluice.common_oid(relation oid) RETURNS oid LANGUAGE sql STABLE STRICT RETURN (
-  SELECT substr(key, 2)::oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    JOIN sluice.objects ON key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default" AND description ->> 'Schema' = nspname::text COLLATE "default"
-  WHERE c.oid = relation AND relkind IN ('r', 'p', 'v', 'm', 'f'));
-
 -- This backend's locks on users' relations, with PostgreSQL's numbers for their modes. It shows what pg_locks does.
-CREATE FUNCTION sluice.table_locks() RETURNS TABLE (common oid, strength integer) LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.table_locks() RETURNS TABLE (common oid, strength integer) LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off AS $$
 BEGIN
-  RETURN QUERY SELECT known, array_position('{AccessShare, RowShare, RowExclusive, ShareUpdateExclusive, Share, ShareRowExclusive, Exclusive, AccessExclusive}', left(mode, -4))
-    FROM (SELECT relation, mode FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 OFFSET 0) AS own,
-      sluice.common_oid(relation) AS known WHERE known IS NOT NULL;
+  RETURN QUERY SELECT substr(key, 2)::oid, array_position('{AccessShare, RowShare, RowExclusive, ShareUpdateExclusive, Share, ShareRowExclusive, Exclusive, AccessExclusive}', left(mode, -4))
+    FROM pg_lock_status(), LATERAL (
+      SELECT (SELECT key FROM sluice.objects WHERE key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default"
+          AND description ->> 'Schema' = (SELECT nspname::text COLLATE "default" FROM pg_namespace WHERE oid = relnamespace) LIMIT 1)
+        FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p', 'v', 'm', 'f') OFFSET 0) AS described
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
 END $$;
 
 -- Locks those of the relations that still exist, and that LOCK takes. A function can lock no others.

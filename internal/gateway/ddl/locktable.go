@@ -47,7 +47,7 @@ func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access.Traceless, access.NoCode = true, true
 	if s.Mode == accessShareMode {
 		read := c.lockedBy(s)
-		access.Reads, access.Uses = c.before.Tables(read, catalog.Reads), read.Uses(0)
+		access.Reads, access.Uses = c.before.Tables(read, catalog.Reads), read.Uses(read)
 		return access
 	}
 	for _, name := range s.Relations {

@@ -47,6 +47,11 @@ func (c *Core) setUnlocked(b *Branch, to bool) { setCounted(&b.locks.unlocked, &
 
 func mayLockTables(s shardwire.Statement) bool { return s.MayLockTables() }
 
+// listsLocks is false once the commit has begun, when it is too late for the gateway to know.
+func listsLocks(r *shardwire.Request) bool {
+	return r.Flags.Has(shardwire.ListsLocks) && r.Then <= shardwire.Release
+}
+
 func (t *transaction) keepsReadersOut() bool {
 	return slices.ContainsFunc(t.tableLocks, func(l shardwire.TableLock) bool { return l.Mode == shardwire.AccessExclusive })
 }

@@ -55,8 +55,7 @@ func (a *Attempt) chooseCommittedSight(r *Run) error {
 	w, v := &r.wave, &a.view
 	if r.standsAlone(w.from) {
 		// A cursor may be closed before its shard has told which snapshot it took, and a commit must know that.
-		mayCommit := !w.last && !a.options.ReadOnly
-		if r.Pauses && mayCommit && r.stepsWhile(w.from, func(s *Statement) bool { return !s.Blind() && a.imports(s) }) >= w.to {
+		if r.Pauses && a.mayWrite(r) && r.stepsWhile(w.from, func(s *Statement) bool { return !s.Blind() && a.imports(s) }) >= w.to {
 			w.sight = shared
 		}
 		return nil

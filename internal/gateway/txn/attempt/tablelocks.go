@@ -44,6 +44,11 @@ func (t *tableLocks) add(l heldLock) {
 	}
 }
 
+func (t *tableLocks) has(use shardwire.TableUse) bool {
+	i, found := slices.BinarySearchFunc(t.held, heldLock{TableLock: shardwire.TableLock{Table: use.Table, Mode: use.Mode}}, heldLock.compare)
+	return found && !t.held[i].At.IsZero()
+}
+
 // rollBack gives up the locks taken since a savepoint. The client still knows what it has read.
 func (t *tableLocks) rollBack(serial uint64) {
 	t.held = slices.DeleteFunc(t.held, func(l heldLock) bool { return l.savepoint >= serial && l.Mode != shardwire.AccessShare })
@@ -97,21 +102,59 @@ func (a *Attempt) noteLocks(c *Call, done *shardwire.Done) {
 		return
 	}
 	read := a.readAt(c, done)
-	a.noteReads(c, read)
+	a.noteReads(c, done, read)
 	if done.Failure == shardwire.None {
 		a.noteBranchLocks(c, done, read)
 	}
 }
 
-func (a *Attempt) noteReads(c *Call, at timestamp.Timestamp) {
+// mayWrite reports whether the transaction of a Run can end in a commit that checks its reads.
+func (a *Attempt) mayWrite(r *Run) bool {
+	return !a.OnlyReads() || !r.wave.last && !a.single && !a.options.ReadOnly
+}
+
+// reads yields the locks that a call's searches take, and that may lapse.
+func (c *Call) reads(yield func(shardwire.TableUse) bool) {
 	for i := range c.request.Statements {
 		s := &c.request.Statements[i]
+		if s.Blind() || s.Pins() {
+			continue
+		}
 		for _, use := range s.Access.Uses {
 			// FOR UPDATE may begin with a step that lists its rows, and end there if it finds none.
 			lists := use.Mode == shardwire.RowShare && !use.Unsure && !s.Changes()
-			if (use.Mode == shardwire.AccessShare || lists) && !s.Blind() && !s.Pins() {
-				a.addLock(use.Table, use.Mode, at)
+			if (use.Mode == shardwire.AccessShare || lists) && !yield(use) {
+				return
 			}
+		}
+	}
+}
+
+// needsList reports whether only PostgreSQL can tell which further tables a call reads.
+func (a *Attempt) needsList(c *Call) bool {
+	if !a.mayWrite(c.Run) {
+		return false
+	}
+	for use := range c.reads {
+		if use.Unsure && !a.tables.has(use) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteReads adds all that a call may have read, less what its answer, if it has one, shows that it has not.
+func (a *Attempt) noteReads(c *Call, done *shardwire.Done, at timestamp.Timestamp) {
+	var locked map[uint32]bool
+	if done != nil && done.Failure == shardwire.None && c.request.Flags.Has(shardwire.ListsLocks) {
+		locked = map[uint32]bool{}
+		for _, l := range done.TableLocks {
+			locked[l.Table] = true
+		}
+	}
+	for use := range c.reads {
+		if !use.Unsure || locked == nil || locked[use.Table] {
+			a.addLock(use.Table, use.Mode, at)
 		}
 	}
 }
@@ -131,6 +174,9 @@ func (a *Attempt) noteBranchLocks(c *Call, done *shardwire.Done, read timestamp.
 				a.addLock(use.Table, use.Mode, done.HeldAt)
 			}
 		}
+	}
+	if !slices.ContainsFunc(c.request.Statements, func(s shardwire.Statement) bool { return s.MayLockTables() }) {
+		return
 	}
 	for _, l := range done.TableLocks {
 		switch {
@@ -159,7 +205,7 @@ func (a *Attempt) readAt(c *Call, done *shardwire.Done) timestamp.Timestamp {
 // locksToCommit returns Request.TableLocks for a call that prepares or commits.
 func (a *Attempt) locksToCommit(c *Call) []shardwire.TableLock {
 	// Its own statements keep their locks until the commit, so only a snapshot from before them can have missed a locker.
-	a.noteReads(c, timestamp.Max(c.request.View.At, c.request.View.Floor))
+	a.noteReads(c, nil, timestamp.Max(c.request.View.At, c.request.View.Floor))
 	writes := a.wroteRows || a.flags.Has(shardwire.ChangesSchema)
 	return a.tables.list(func(l heldLock) bool {
 		return l.Mode.Weak() && writes || l.Mode == shardwire.AccessExclusive && !l.unannounced()

@@ -246,6 +246,9 @@ func (a *Attempt) sendWave() {
 		if w.last || !c.stream.branch {
 			req.Flags |= shardwire.Whole
 		}
+		if a.needsList(c) {
+			req.Flags |= shardwire.ListsLocks
+		}
 		if a.renewable(c) {
 			req.Flags |= shardwire.Renewable
 		}
