@@ -28,14 +28,14 @@ The price is accepted once: a writer that is open across a lock on a table that 
 | In memory, and the function fails if a reader committed while it ran | Not built. Under steady buyers a slow function would never get through. |
 | **In memory, with real locks only while code that may lock tables runs on that shard** | Chosen. Such code first waits for the commits that set out without real locks. |
 
-Real locks give up after a second. The transaction may be prepared on another shard, where the locker's announcement waits for it, and no probe follows that wait.
+Real locks give up after a second. The transaction may be prepared on another shard, where the locker's announcement waits for it, and no probe follows that wait. A model testing this showed two faults. `LOCK` of a view checks its owner's rights on whole tables, so a commit gave 42501; views are now left out, since code locks their tables with them. And DDL that must not count failed the commit after that second. Its tables are now passed over, and code that gets one of them in the same run restarts.
 
 ## What each kind of locker needs
 
 - **`LOCK`** may run no query, or it would take the snapshot. Its tables come from the catalog.
 - **DDL** has its locks from shard 0's `pg_locks`. They are announced only once the transaction uses a table, or one of the locked ones has lost its files or its parent. A writer that commits before then is simply earlier than the lock.
 - **Code** is asked afterwards, so its statement cannot carry the commit. Its `ACCESS EXCLUSIVE` is then taken on every shard. That makes readers of other copies wait, and makes every shard a participant, which is how each learns the commit's time even if the gateway dies.
-- **`REFRESH`** holds up no readers here, as the manual promises. A real lock at its end failed the test of that promise. So its branches only claim the lock, and fail every writer that has read the view while they last.
+- **`REFRESH`** holds up no readers here, as the manual promises. A real lock at its end failed the test of that promise. So its branches only claim the lock, and fail every writer that has read the view while they last. At first such a writer was then run about ten times a second until its time was up. The claim now has a turn, for which the retry queues.
 - **A locker recovered after a failover** is known only by the bits in its name, and counts for all tables that share them.
 
 ## Tables that a statement may read

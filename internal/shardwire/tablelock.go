@@ -53,6 +53,9 @@ func (l TableLock) KeepsOut(weak TableLock) bool {
 	return l.Table == weak.Table && l.Mode.KeepsOut(weak.Mode)
 }
 
+// Turn returns the turn that stands for a lock which is only claimed. A transaction that it has failed queues there before it runs again.
+func (l TableLock) Turn() Row { return RowOf(0, 1<<38|uint64(l.Table)) }
+
 // AnyKeptOut reports whether one of some strong locks conflicts with one of some weak ones.
 func AnyKeptOut(strong, weak []TableLock) bool {
 	return slices.ContainsFunc(strong, func(l TableLock) bool { return slices.ContainsFunc(weak, l.KeepsOut) })

@@ -287,3 +287,38 @@ func TestRewrittenStatementsKeepTheirLocks(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryWaitsForTheRefreshThatHasFailedIt(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withRelations()
+	buyer := s.another(1)
+	s.do("BEGIN; REFRESH MATERIALIZED VIEW @t_report")
+	id := buyer.ID()
+	copied := start(func() { buyer.want("INSERT INTO @t_spare TABLE @t_report", "", "") })
+	s.another(0).AwaitBlocked(id)
+	s.do("COMMIT")
+	copied()
+	s.want("TABLE @t_spare", "1", "")
+}
+
+// Such commits take real locks on what they have read.
+func TestCommitBesideCodeThatMayLockTables(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withRelations()
+	buyer, brake, migration := s.another(1), s.another(1), s.another(0)
+	s.do(`CREATE ROLE @t_owner; GRANT @t_owner TO CURRENT_USER; GRANT CREATE ON SCHEMA public TO @t_owner; GRANT SELECT (id) ON @t_plain TO @t_owner;
+		CREATE VIEW @t_granted AS TABLE @t_plain; ALTER VIEW @t_granted OWNER TO @t_owner;
+		CREATE FUNCTION @t_later(really bool) RETURNS void LANGUAGE sql AS $$SELECT pg_advisory_xact_lock(hashtext('@t')); SELECT @t_lock(really)$$`)
+	brake.do("BEGIN; SELECT pg_advisory_xact_lock(hashtext('@t'))")
+	id := s.ID()
+	ended := start(func() { s.want("SELECT @t_later(true)", "", "") })
+	migration.AwaitBlocked(id)
+
+	buyer.do("BEGIN; TABLE @t_granted")
+	buyer.do("INSERT INTO @t_spare VALUES (1); COMMIT")
+
+	buyer.do("BEGIN; TABLE @t_plain")
+	migration.do("BEGIN; ALTER TABLE @t_plain ADD c int")
+	buyer.do("INSERT INTO @t_spare VALUES (1); COMMIT")
+	migration.do("ROLLBACK")
+	brake.do("COMMIT")
+	ended()
+}

@@ -12,14 +12,14 @@ BEGIN
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
 END $$;
 
--- Locks those of the relations that still exist, and that LOCK takes. A function can lock no others.
+-- Locks those of the relations that are tables, and still exist. Code can lock a view only together with its tables.
 CREATE FUNCTION sluice.lock_common(relations oid[], mode text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   wanted record;
 BEGIN
   FOR wanted IN SELECT c.oid::regclass::text AS name FROM unnest(relations) AS common JOIN sluice.objects ON key = 'r' || common
     JOIN pg_namespace n ON nspname = (description ->> 'Schema')::name JOIN pg_class c ON (relname, relnamespace) = ((description ->> 'Name')::name, n.oid)
-    WHERE relkind IN ('r', 'p', 'v')
+    WHERE relkind IN ('r', 'p')
   LOOP
     CONTINUE WHEN wanted.name ~ '^[0-9]+$';
     EXECUTE format('LOCK ONLY %s IN %s MODE', wanted.name, mode);
@@ -35,10 +35,28 @@ END $$;
 
 -- Takes the locks that a transaction's reads have let go of, before it commits. It does not wait for long,
 -- since the transaction may be prepared on another shard, where the locker then waits for it.
-CREATE FUNCTION sluice.relock(relations text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = '1s' AS $$
+-- With passes_ddl it leaves out, and returns, the tables that a change of the schema is keeping readers from.
+CREATE FUNCTION sluice.relock(relations text, passes_ddl boolean, token bytea) RETURNS TABLE (common oid, strength integer)
+  LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = '1s' AS $$
+DECLARE
+  wanted oid[] := string_to_array(relations, ' ');
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.lock_common(string_to_array(relations, ' ')::oid[], 'ACCESS SHARE');
+  IF passes_ddl THEN
+    FOR common, strength IN
+      WITH locks AS (SELECT * FROM pg_lock_status() WHERE locktype = 'relation'),
+        ddl AS (SELECT virtualtransaction FROM locks WHERE relation = 'sluice.schema_version'::regclass AND mode = 'RowExclusiveLock'),
+        altered AS (SELECT relation FROM locks WHERE mode = 'AccessExclusiveLock' GROUP BY relation
+          HAVING bool_or(virtualtransaction IN (TABLE ddl)) AND bool_and(virtualtransaction IN (TABLE ddl) OR NOT granted))
+      SELECT one, 1 FROM unnest(wanted) AS one JOIN sluice.objects ON key = 'r' || one
+        JOIN pg_class c ON c.oid IN (TABLE altered) AND relname = (description ->> 'Name')::name
+        JOIN pg_namespace n ON n.oid = relnamespace AND nspname = (description ->> 'Schema')::name
+    LOOP
+      wanted := array_remove(wanted, common);
+      RETURN NEXT;
+    END LOOP;
+  END IF;
+  PERFORM sluice.lock_common(wanted, 'ACCESS SHARE');
 EXCEPTION WHEN lock_not_available OR undefined_table THEN
   RAISE serialization_failure USING MESSAGE = 'a table that the transaction has read is locked by another';
 END $$;

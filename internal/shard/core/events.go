@@ -196,7 +196,9 @@ type Job struct {
 	// Settle runs deferred triggers, after closing cursors if RanCode.
 	Settle, RanCode bool
 	// Relock has the tables, by shard 0's OIDs, on which to take ACCESS SHARE. If that takes long, the Job fails with Conflict.
-	Relock []uint32
+	// With PassesDDL, those that DDL has or waits for are left out, and listed in Result.TableLocks.
+	Relock    []uint32
+	PassesDDL bool
 	// These ask for parts of the Result. That LSN is the end of all that has been logged.
 	WantsTableLocks, WantsLocks, WantsXid, WantsLSN bool
 	// Draws asks for Result.Drawn at each Produced and after an error that is Failed. WantsDrawn asks for it after success too.

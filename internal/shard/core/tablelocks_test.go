@@ -136,3 +136,15 @@ func TestForgottenLocksFailOnlyEarlierReaders(t *testing.T) {
 	r.client().buy(shardwire.Commit, early).run().expect(shardwire.Conflict)
 	r.client().buy(shardwire.Commit, r.fresh()).run().expect(shardwire.None)
 }
+
+func TestCodeRestartsIfItLocksATableThatACommitHasLeftToDDL(t *testing.T) {
+	for locked, want := range map[uint32]shardwire.Failure{sales: shardwire.Conflict, sales + 1: shardwire.None} {
+		r := newRig(t, 16)
+		code := r.client().send(view(shardwire.Exact, r.fresh()), shardwire.Statement{Effect: shardwire.RunsCode})
+		buyer := r.client().buy(shardwire.Commit, r.fresh())
+		buyer.Result.TableLocks = onSales(shardwire.AccessShare, timestamp.Timestamp{})
+		buyer.run().expect(shardwire.None)
+		code.Result.TableLocks = []shardwire.TableLock{{Table: locked, Mode: shardwire.AccessExclusive}}
+		code.run().expect(want)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -11,8 +12,8 @@ import (
 // queueTableLocks queues the Job's Relock and WantsTableLocks.
 func (p *pipeline) queueTableLocks() {
 	if tables := p.Job.Relock; tables != nil {
-		p.backend.QueueOwn("SELECT sluice.relock($1, $2)", bytes.Trim(fmt.Append(nil, tables), "[]"), p.t.token)
-		p.skip(1)
+		p.backend.QueueOwn("SELECT * FROM sluice.relock($1, "+strconv.FormatBool(p.Job.PassesDDL)+", $2)", bytes.Trim(fmt.Append(nil, tables), "[]"), p.t.token)
+		p.steps = append(p.steps, givesTableLocks)
 	}
 	if p.Job.WantsTableLocks {
 		p.own(givesTableLocks, "SELECT * FROM sluice.table_locks()")

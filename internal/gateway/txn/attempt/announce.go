@@ -58,6 +58,9 @@ func (a *Attempt) spreadLocks() error {
 		}
 		c := &Call{stream: s, shard: shard, changes: true}
 		c.request = shardwire.Request{Statements: statements, Shards: shards, View: a.plainView(s), TableLocks: a.tables.nominal()}
+		for _, l := range c.request.TableLocks {
+			c.request.Turns = append(c.request.Turns, l.Turn())
+		}
 		// The lock gives a backend its xid, after which it can import no snapshot.
 		if at := a.Pinned(); s.kind == unbegun && a.level == RepeatableRead && !at.IsZero() {
 			c.request.View = shardwire.View{Mode: shardwire.Exact, At: at}
