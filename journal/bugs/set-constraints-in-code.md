@@ -28,4 +28,6 @@ Refusing such code was no choice: the usual function defers, writes one key's ro
 
 The first way is safe if the test goes by locks and not by names. Deferrable triggers are refused, and a foreign key's check changes to its table's owner. So only an exclusion constraint on an expression can run a user's code. A check of one can be waiting only if this transaction has written its table, and while it holds that lock nobody can add one. `sluice.set_closed_constraints` follows as the superuser, and refuses `IMMEDIATE` in that case alone. It drops the error's detail, since a forged note could otherwise read a key.
 
+That reasoning had a hole, which a model testing it found (`trigger-runs-as-superuser`). A deferrable trigger is refused only when its statement has ended. So a `DO` block could make one, fire it, and call that function, which ran it as the superuser. The function now refuses within a block that changes the schema, and also counts any deferrable trigger that is not PostgreSQL's or Sluice's own. `TestNoDeferredTriggerRunsAsTheSuperuser` in `test/schema` covers it.
+
 **Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.

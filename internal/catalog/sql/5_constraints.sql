@@ -34,18 +34,23 @@ CREATE FUNCTION sluice.may_name_constraints(constraints oid[]) RETURNS boolean L
   RETURN NOT EXISTS (SELECT FROM pg_constraint WHERE oid = ANY (constraints) AND NOT has_schema_privilege(connamespace, 'USAGE'));
 
 -- For constraints that only the code's own role could name. SET CONSTRAINTS ALL gives any role as much.
--- Of the checks that IMMEDIATE runs, a foreign key's changes to its table's owner, and only an exclusion constraint's can compute
--- an expression. One that is waiting has its table locked, so the test below cannot be outdated.
+-- Of the checks that IMMEDIATE runs, a foreign key's changes to its table's owner. A user's code runs only for an exclusion constraint
+-- on an expression, and for a deferrable trigger, which lasts until the end of the statement that made it.
+-- One that is waiting has its table locked, so the test below cannot be outdated.
 CREATE FUNCTION sluice.set_closed_constraints(constraints oid[], defers boolean) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   schema text;
   relation text;
   broken text;
 BEGIN
+  -- The gateway has not yet checked what a block has made, and calls this only afterwards.
+  IF sluice.changing() = 'block' THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for function set_closed_constraints';
+  END IF;
   PERFORM sluice.refuse(format('a constraint in a closed schema cannot be checked while %I may be waiting', conname), 'Grant USAGE on that schema to the caller.')
-  FROM pg_constraint JOIN pg_index ON indexrelid = conindid
-  WHERE defers IS NOT TRUE AND contype = 'x' AND condeferrable AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
-    AND conrelid IN (SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock');
+  FROM pg_constraint c JOIN pg_trigger ON tgconstraint = c.oid LEFT JOIN pg_index ON indexrelid = conindid AND contype = 'x'
+  WHERE defers IS NOT TRUE AND tgdeferrable AND (NOT tgisinternal OR indexprs IS NOT NULL OR indpred IS NOT NULL)
+    AND tgrelid IN (SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock');
   EXECUTE sluice.constraints_command(constraints, defers);
 EXCEPTION WHEN integrity_constraint_violation THEN
   -- The detail has values that the caller may have no right to read.

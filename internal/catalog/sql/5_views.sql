@@ -47,7 +47,7 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.make_readers FROM PUBLIC;
 
--- One of some functions that PostgreSQL may call, though no query names it, in a statement on these relations.
+-- One of some functions that PostgreSQL may call, though no query names it, in a statement on these relations. A NULL among them stands for all.
 CREATE FUNCTION sluice.attached_function(functions oid[], relations oid[]) RETURNS regproc LANGUAGE sql STABLE
   RETURN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = ANY (functions)
     AND classid <> ALL ('{pg_trigger, pg_rewrite, pg_policy, pg_attrdef, pg_proc}'::regclass[])

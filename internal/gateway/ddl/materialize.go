@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // A materialized view's rows are on shard 0. They are replaced like a table's, by DELETE and INSERT. That is no
@@ -22,12 +23,12 @@ import (
 //
 // The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. No proof that code does not do
 // so has held. So if any can run, the backends must be logged in as the owner; see Delegate.
+// Only a new view still goes by that proof, since migrations create views within larger transactions.
 
-// Delegate returns the role as which a statement's backends should log in, or nil if the session's will do.
+// Delegate returns the role as which a refresh's backends should log in, or nil if the session's will do.
 // That takes a transaction of its own, and a caller that has the role's rights.
-func Delegate(cat *catalog.Catalog, path catalog.Path, statement *pg.RefreshMatViewStmt) *catalog.Role {
-	view := cat.Relation(path, statement.Relation.Schemaname, statement.Relation.Relname)
-	if view == nil || !view.Materialized || statement.SkipData || callableCode(cat) == nil && !cat.Hidden.Code {
+func Delegate(cat *catalog.Catalog, view *catalog.Relation) *catalog.Role {
+	if view == nil || !view.Materialized || callableCode(cat) == nil && !cat.Hidden.Code {
 		return nil
 	}
 	// In PostgreSQL that is still the caller.
@@ -51,6 +52,10 @@ func (c *change) refresh(s *pg.RefreshMatViewStmt) error {
 		} else if sqlerr.From(err).Code != sqlerr.CodeUnsupported {
 			return err
 		}
+	}
+	var err error
+	if c.SQL, err = tree.Print(c.Tree); err != nil { // the session may have qualified the name
+		return err
 	}
 	// Under the lock the catalog is the latest.
 	return c.runGuarded(single, func() error {
@@ -123,12 +128,11 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 // storedQuery returns a view's query as a statement that means the same and stays with its role, or refuses.
 func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 	u := c.after.AnalyzeQuery(view)
-	if u.SetsRole || u.AnyTable || u.Sets != nil {
+	if mayLeaveRole(u.Effects, u.Sets) {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
 	}
-	// Whoever creates a view has written its query, and lends no more than by running that.
-	if view.Owner != c.Options.Role && !c.makesShell {
-		if err := c.checkNoCode(view, u); err != nil {
+	if view.Owner != c.Options.Role {
+		if err := c.checkCode(view, u); err != nil {
 			return nil, err
 		}
 	}
@@ -167,30 +171,53 @@ func callableCode(cat *catalog.Catalog) (found []*catalog.Function) {
 
 const attachedSQL = `SELECT sluice.attached_function($1::pg_catalog.oid[], $2::pg_catalog.oid[])`
 
-// checkNoCode refuses to fill another role's view if any user's code could run.
-func (c *change) checkNoCode(view *catalog.Relation, u catalog.Usage) error {
+// checkCode refuses to fill a view of another role than the one that logged in, if a user's code could get that one's rights.
+func (c *change) checkCode(view *catalog.Relation, u catalog.Usage) error {
 	refuse := func(code string) error {
-		return sqlerr.Unsupported("Run REFRESH as a transaction of its own, or log in as "+view.Owner+".",
+		return sqlerr.Unsupported("Fill it by a REFRESH that is a transaction of its own, or log in as "+view.Owner+".",
 			"%s cannot be filled for its owner, because %s could run as another role", view.Name, code)
 	}
-	if u.Code {
+	isSuspect := func(e catalog.Effects, sets []catalog.Setting, used catalog.Footprint) bool {
+		return !c.makesShell || mayLeaveRole(e, sets) || c.defers(used)
+	}
+	if u.Code && isSuspect(u.Effects, u.Sets, u.Footprint) {
 		return refuse("the code behind its query")
 	}
-	if c.after.Hidden.Code {
+	if hidden := c.after.Hidden; hidden.AnyTable || hidden.Code && isSuspect(hidden, nil, c.after.HiddenFootprint) {
 		return refuse("the check of a domain")
 	}
 	var functions []uint32
 	for _, f := range callableCode(c.after) {
-		functions = append(functions, f.OID)
+		if isSuspect(f.Effects, f.Sets, f.Footprint) {
+			functions = append(functions, f.OID)
+		}
 	}
 	if functions == nil {
 		return nil
 	}
-	found, err := c.ask(sql(attachedSQL, oidArray(functions), oidArray(slices.AppendSeq([]uint32{view.OID}, maps.Keys(u.Footprint)))))
+	relations := oidArray(slices.AppendSeq([]uint32{view.OID}, maps.Keys(u.Footprint)))
+	if c.makesShell { // code that was let pass may use any other
+		relations = "{NULL}"
+	}
+	found, err := c.ask(sql(attachedSQL, oidArray(functions), relations))
 	if err != nil || found.value() == "" {
 		return err
 	}
 	return refuse("the function " + found.value())
+}
+
+func mayLeaveRole(e catalog.Effects, sets []catalog.Setting) bool {
+	return e.SetsRole || e.AnyTable || sets != nil
+}
+
+// defers reports whether a write may leave a check to the commit, which computes an index's expressions as the session's role.
+func (c *change) defers(used catalog.Footprint) bool {
+	for oid, touch := range used {
+		if r := c.after.RelationByOID(oid); touch&catalog.Writes != 0 && r != nil && r.Deferrable {
+			return true
+		}
+	}
+	return false
 }
 
 func oidArray(oids []uint32) string {
