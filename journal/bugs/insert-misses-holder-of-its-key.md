@@ -38,6 +38,8 @@
 
 The last four are needless. No text says which values a removed row had. Ending them takes the keys themselves, from the WAL or from a trigger on every table.
 
-**What stays.** A value from a sequence that cycles, or was set back, counts as new except in an upsert. Counting those would restart every job queue.
+**Sequences.** A sequence that cycles gives no new values, and the catalog says which do. One that is named at run time counts as cycling if any does.
 
-**Tests.** `TestEveryWayToStoreAKeySeesWhoFreedIt`, `TestWritesOfOtherKeysRestartNobody` and `TestWritesOfKeysThatClaimsCannotTellApart` in `test/transactions`.
+**What stays,** as `drawn-key-misses-holder`. A sequence may be behind its table: it was set back, or a client chose a key ahead of it. An insert then gets 23505, unless that very row was just removed, and in that case it misses the remover's commit. No text shows it. Counting all drawn keys would restart every job queue. Marking a sequence at `setval` would do so after each restore of a dump, and would miss chosen keys. As above, it takes the keys themselves.
+
+**Tests.** `TestEveryWayToStoreAKeySeesWhoFreedIt`, `TestWritesOfOtherKeysRestartNobody`, `TestAKeyFromASequenceThatIsBehindItsTable` and `TestWritesOfKeysThatClaimsCannotTellApart` in `test/transactions`.
