@@ -130,7 +130,8 @@ END $$;
 CREATE VIEW sluice.key_triggers AS
 SELECT tgrelid, tgname, tgenabled, encode(rtrim(tgargs, '\x00'), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
 
-CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- In this and the next two, the replication role spares each command the event triggers.
+CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
 DECLARE
   t record;
 BEGIN
@@ -144,7 +145,8 @@ END $$;
 -- Gives a key its triggers, with these conditions, and no entries. That locks the table against writers. It returns the table's size.
 -- Parsing the conditions runs no user's code, for a key that is not described as unfit.
 CREATE FUNCTION sluice.watch_key(target regclass, id text, on_insert text, on_update text, on_delete text, token bytea) RETURNS bigint
-  LANGUAGE plpgsql :PRIVILEGED SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica
+  SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
 DECLARE
   t record;
 BEGIN
@@ -165,7 +167,8 @@ END $$;
 
 -- Notes the rows that a table has. The query gives an array for each, with the last three arguments of pg_sluice.note.
 CREATE FUNCTION sluice.note_rows(target regclass, id text, query text, token bytea) RETURNS void
-  LANGUAGE plpgsql :PRIVILEGED SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica
+  SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.open_stage(token);
