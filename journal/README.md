@@ -36,6 +36,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
+| | [typed-plans](typed-plans.md) | How does the planner tell the executor what to do? |
 | | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
@@ -44,6 +45,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [exact-rewrites](exact-rewrites.md) | How does a rewritten statement keep its rights, side effects and locks? |
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
+| | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
 | | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |
 | | [ddl-locks](ddl-locks.md) | How does DDL wait for a table without aborting its users? |

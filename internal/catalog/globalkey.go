@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // GlobalKey is a unique index of a distributed table that leaves out the shard key. Package globalkey enforces it.
@@ -169,4 +170,16 @@ func (c *Catalog) handlesDuplicates(code *routine.Code, f Footprint) (why, hint 
 		}
 	}
 	return "", ""
+}
+
+// SeizedOnOwnShard is Tables for Seizes, without those whose unique keys are all global. Their entries tell more exactly.
+func (c *Catalog) SeizedOnOwnShard(f Footprint) (tables shardwire.Tables) {
+	for oid, touch := range f {
+		r := c.relationByOID[oid]
+		allGlobal := r != nil && r.GlobalKeys != nil && len(r.GlobalKeys) == len(r.Unique)
+		if touch&Seizes != 0 && !allGlobal {
+			tables |= c.Roots(oid)
+		}
+	}
+	return tables
 }

@@ -31,7 +31,8 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	s := newScene(t, testcluster.Options{})
 	s.Run("INSERT INTO members VALUES (%d, 'a')", s.clubOn(1))
 	entries := s.Run("SELECT min(relname) FROM pg_class WHERE relname ^@ 'entries_' AND relkind = 'r'")
-	s.Fails("42501", "TABLE pg_sluice.key_notes", "DELETE FROM pg_sluice."+entries, "DROP TABLE pg_sluice."+entries, "ALTER TABLE members DISABLE TRIGGER ALL")
+	s.Fails("42501", "TABLE sluice.key_notes", "DELETE FROM sluice."+entries, "DROP TABLE sluice."+entries, "ALTER TABLE members DISABLE TRIGGER ALL")
+	s.Want("t", "SELECT sum(pg_total_relation_size(schemaname || '.' || tablename)) > 0 FROM pg_tables") // as tools ask
 	for _, call := range []string{
 		"pg_sluice.note('', 1, '', '', '')", "sluice.take_key_notes(false, '')", "sluice.claim_keys('', '{}', '{}', '')", "sluice.release_keys('', '{}', '')",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '', '', '')", "sluice.note_rows('members', '', '', '')", "sluice.allow_for_strays()",

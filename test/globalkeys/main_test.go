@@ -47,7 +47,7 @@ func (s scene) audit() {
 	for i := range s.Int("SELECT cardinality(starts) FROM sluice.layout") {
 		shard := s.superuser(i)
 		shard.Await("0", "SELECT count(*) FROM pg_prepared_xacts")
-		shard.Want("0", "SELECT count(*) FROM pg_sluice.key_notes")
+		shard.Want("0", "SELECT count(*) FROM sluice.key_notes")
 		want = append(want, lines(shard, `SELECT digest, sluice.key_hash(club), sluice.shard_of(digest)
 			FROM public.members, unnest(ARRAY[id::text, lower(email::text)]) v, pg_sluice.digest(ARRAY[v]::text) WHERE v IS NOT NULL`)...)
 		for _, table := range lines(shard, "SELECT oid::regclass FROM sluice.key_entries") {

@@ -61,7 +61,7 @@ func TestLargeStatementsAreCheckedInPages(t *testing.T) {
 		fmt.Fprintf(&input, "%d\tm%[1]d\n", i)
 	}
 	load := func(text string) error {
-		_, err := s.Conn.PgConn().CopyFrom(t.Context(), strings.NewReader(text), "COPY members (club, email) FROM STDIN")
+		_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(text), "COPY members (club, email) FROM STDIN")
 		return err
 	}
 	elsewhere := s.clubOn((s.Int("SELECT sluice.shard_of(0)") + 1) % 3)
@@ -86,7 +86,7 @@ func TestNoRowLeavesBeforeTheCheck(t *testing.T) {
 	}
 
 	firstRowOf := func(sql string) (replies []string) {
-		wire := s.Conn.PgConn().Frontend()
+		wire := s.PgConn().Frontend()
 		for _, m := range []pgproto3.FrontendMessage{&pgproto3.Parse{Query: sql}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{}} {
 			wire.Send(m)
 		}
@@ -120,7 +120,7 @@ func TestAPipelineFailsAtTheStatementWithTheDuplicate(t *testing.T) {
 		for i, email := range emails {
 			batch.Queue("INSERT INTO members VALUES ($1, $2)", s.clubOn(i%3), email)
 		}
-		results := s.Conn.SendBatch(t.Context(), &batch)
+		results := s.SendBatch(t.Context(), &batch)
 		for i, email := range emails {
 			_, err := results.Exec()
 			if slices.Contains(emails[:i], email) {
@@ -145,5 +145,38 @@ func TestANewKeyCoversRowsThatItsSnapshotLacks(t *testing.T) {
 		s.Fails("23505", "ALTER TABLE members ADD UNIQUE (visits)")
 		s.RunEach("ROLLBACK")
 	}
+	s.audit()
+}
+
+func TestAnIndexThatWouldBeReadBackAsAnotherIsRefused(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	for _, index := range []string{
+		"(visits) WHERE email IS DISTINCT FROM 'a'", "(nullif(email, 'a'))", "((CASE email WHEN 'a' THEN 1 END))", "(visits) WHERE (id, email) > (1, 'a')",
+	} {
+		s.Fails("0A000", "CREATE UNIQUE INDEX ON members "+index)
+	}
+	s.RunEach("CREATE UNIQUE INDEX ON members (nullif(visits, 0))", "CREATE UNIQUE INDEX ON members (visits) WHERE email IN ('a', 'b')")
+	s.Fails("23505", fmt.Sprintf("INSERT INTO members VALUES (%d, 'A'), (%d, 'B')", s.clubOn(1), s.clubOn(2)))
+}
+
+func TestOnlyTheValueThatWasFreedCountsAsALock(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	other := s.cluster.Session(t, 1)
+	s.RunEach("INSERT INTO members VALUES (1, 'a'), (2, 'b')", "BEGIN", "SELECT count(*) FROM members")
+	other.RunEach("DELETE FROM members WHERE email = 'a'")
+	s.RunEach("INSERT INTO members VALUES (3, 'c')")
+	s.Want("3", "SELECT count(*) FROM members")
+	s.Fails("40001", "INSERT INTO members VALUES (3, 'a'); SELECT count(*) FROM members")
+}
+
+func TestEachFetchOfAWritingFunctionIsChecked(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	s.Run("INSERT INTO members VALUES (%d, '3')", s.clubOn(1))
+	s.RunEach("CREATE FUNCTION enrol(c int, e text) RETURNS citext LANGUAGE sql AS 'INSERT INTO members VALUES (c, e) RETURNING email'")
+	declare := fmt.Sprintf("DECLARE c CURSOR FOR SELECT enrol(%d, g::text) FROM generate_series(1, 9) g", s.clubOn(2))
+	s.RunEach("BEGIN", declare, "FETCH 2 FROM c")
+	s.Fails("23505", "FETCH c")
+	s.RunEach("ROLLBACK", "BEGIN", declare, "FETCH c", "INSERT INTO members VALUES (1, 'x')", "FETCH c", "COMMIT")
+	s.Want("123x", "SELECT string_agg(email, '' ORDER BY email) FROM members")
 	s.audit()
 }

@@ -5,9 +5,9 @@ CREATE VIEW sluice.global_indexes AS
 SELECT i.*, k.atttypid AS shard_key_type FROM pg_index i JOIN sluice.shard_keys k ON relation = indrelid
 WHERE indisunique AND NOT indisexclusion AND k.attnum <> ALL (indkey[:indnkeyatts - 1]);
 
-CREATE FUNCTION pg_sluice.entries(key text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'pg_sluice.' || quote_ident('entries_' || key);
+CREATE FUNCTION pg_sluice.entries(key text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'sluice.' || quote_ident('entries_' || key);
 
-CREATE VIEW sluice.key_entries AS SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('pg_sluice') AND relkind = 'r' AND relname ^@ 'entries_';
+CREATE VIEW sluice.key_entries AS SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('sluice') AND relkind = 'r' AND relname ^@ 'entries_';
 
 -- Entries are stored under this, so it must never change.
 CREATE FUNCTION pg_sluice.digest(value text) RETURNS uuid LANGUAGE sql STABLE
@@ -24,12 +24,12 @@ CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key t
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
   this_round CONSTANT bigint := pg_sluice.round();
-  first CONSTANT boolean := NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = own AND round = this_round);
+  first CONSTANT boolean := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round);
 BEGIN
   IF first THEN
-    SET CONSTRAINTS pg_sluice.keys_checked DEFERRED;
+    SET CONSTRAINTS sluice.keys_checked DEFERRED;
   END IF;
-  INSERT INTO pg_sluice.key_notes
+  INSERT INTO sluice.key_notes
   VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), sluice.text_hash(shard_key), change, left(shown, 8192));
   RETURN false;
 END $$;
@@ -40,7 +40,7 @@ CREATE FUNCTION pg_sluice.require_checked() RETURNS trigger LANGUAGE plpgsql
 DECLARE
   stack text;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = NEW.xid AND round = NEW.round) THEN
+  IF NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = NEW.xid AND round = NEW.round) THEN
     RETURN NULL;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
@@ -48,18 +48,18 @@ BEGIN
     PERFORM sluice.refuse('the transaction has changed a unique key that was not checked across shards', 'Write the table with INSERT, UPDATE, DELETE, MERGE or COPY.');
   END IF;
   -- A function has run SET CONSTRAINTS in the middle of its statement.
-  SET CONSTRAINTS pg_sluice.keys_checked DEFERRED;
-  INSERT INTO pg_sluice.key_notes VALUES (NEW.xid, NEW.round, true);
+  SET CONSTRAINTS sluice.keys_checked DEFERRED;
+  INSERT INTO sluice.key_notes VALUES (NEW.xid, NEW.round, true);
   RETURN NULL;
 END $$;
 
 DO $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'pg_sluice.key_notes'::regclass) THEN
-    CREATE CONSTRAINT TRIGGER keys_checked AFTER INSERT ON pg_sluice.key_notes DEFERRABLE INITIALLY DEFERRED
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'sluice.key_notes'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER keys_checked AFTER INSERT ON sluice.key_notes DEFERRABLE INITIALLY DEFERRED
       FOR EACH ROW WHEN (NEW.guards) EXECUTE FUNCTION pg_sluice.require_checked();
-    ALTER TABLE pg_sluice.key_notes ENABLE ALWAYS TRIGGER keys_checked;
-    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = 'pg_sluice.key_notes'::regclass;
+    ALTER TABLE sluice.key_notes ENABLE ALWAYS TRIGGER keys_checked;
+    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = 'sluice.key_notes'::regclass;
   END IF;
 END $$;
 
@@ -75,12 +75,12 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   IF NOT resume THEN
-    IF NOT EXISTS (SELECT FROM pg_sluice.key_notes WHERE xid = own AND round = this_round) THEN
+    IF NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round) THEN
       RETURN;
     END IF;
     OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, change > 0, net.shown FROM (
       SELECT n.key, n.digest, n.owner, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown
-      FROM pg_sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3
+      FROM sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3
     ) net, generate_series(1, abs(change)) ORDER BY change > 0, noted;
   END IF;
   LOOP
@@ -94,7 +94,7 @@ BEGIN
     END IF;
   END LOOP;
   CLOSE rest;
-  DELETE FROM pg_sluice.key_notes WHERE xid = own AND round = this_round;
+  DELETE FROM sluice.key_notes WHERE xid = own AND round = this_round;
   PERFORM set_config('sluice.key_round', (this_round + 1)::text, true);
 END $$;
 
@@ -139,6 +139,7 @@ BEGIN
   FOR t IN SELECT tgname, tgrelid::regclass AS relation FROM sluice.key_triggers WHERE key = id LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.relation);
   END LOOP;
+  DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(id)) AND deptype = 'e';
   EXECUTE 'DROP TABLE IF EXISTS ' || pg_sluice.entries(id);
 END $$;
 
@@ -162,6 +163,8 @@ BEGIN
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE hidden) AND deptype = 'n';
   END LOOP;
   EXECUTE format('CREATE TABLE %s (digest uuid PRIMARY KEY, owner bigint NOT NULL) USING heap', pg_sluice.entries(id));
+  -- pg_dump leaves out the members of an extension.
+  INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   RETURN pg_relation_size(target);
 END $$;
 
@@ -190,6 +193,10 @@ CREATE FUNCTION sluice.unfit_key(index oid) RETURNS text LANGUAGE sql STABLE AS 
     WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = index AND contype IN ('p', 'u') AND condeferrable) THEN 'is deferrable'
     WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic) THEN 'has a collation that lets different strings be equal'
     WHEN tree ~ ':varattno 0 ' THEN 'uses a whole row'
+    -- PostgreSQL prints these without their operators, and would read others back.
+    WHEN tree ~ '[{](DISTINCTEXPR|NULLIFEXPR|CASETESTEXPR|ROWCOMPAREEXPR|ROWCOMPARE) '
+      AND EXISTS (SELECT FROM regexp_matches(tree, ':opnos? [(o ]*([0-9 ]+)', 'g') used, string_to_table(trim(used[1]), ' ') number WHERE number::oid >= 16384)
+      THEN 'has an extension''s operator beside IS DISTINCT FROM, NULLIF, a simple CASE or a comparison of rows'
     -- Its body can be replaced, and the entries would then never be found again.
     WHEN EXISTS (SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid
       JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')) THEN 'calls a function in SQL or PL/pgSQL'

@@ -11,7 +11,7 @@ END $$;
 CREATE VIEW sluice.tables AS
 SELECT c.oid, relnatts, relfilenode, label AS placement FROM pg_class c
 LEFT JOIN pg_seclabel ON objoid = c.oid AND classoid = 'pg_class'::regclass AND provider = 'sluice'
-WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relnamespace NOT IN (to_regnamespace('sluice'), to_regnamespace('pg_sluice'));
+WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relnamespace <> to_regnamespace('sluice');
 
 CREATE FUNCTION sluice.with_indexes(tables oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
   SELECT ARRAY(SELECT unnest(tables) UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (tables) AND indisvalid);

@@ -5,9 +5,12 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // keepGlobalKeys follows a statement on all shards. It drops the entries of the global
@@ -105,7 +108,11 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 		return err
 	}
 	checker := globalkey.Checker{Catalog: c.after, Run: c.sendParts, Building: true}
-	return checker.Check(holders)
+	err = checker.Check(holders)
+	if block := c.Tree.GetDoStmt(); err != nil && block != nil && sqlerr.From(err).Code == "23505" && routine.Read(tree.BlockSource(block)).CatchesDuplicates {
+		return sqlerr.Unsupported("Make the index in a statement of its own.", "the block cannot catch that %s has duplicates on different shards", r.Name)
+	}
+	return err
 }
 
 // seeAllRows is adoptRows, where the transaction's snapshot may lack some.

@@ -21,7 +21,8 @@ type declared struct {
 	// left are the shards that may have more rows. Only the first is read.
 	left []txn.Statement
 	// fetch is the FETCH that is being read, if any, which asked for so many rows.
-	fetch *combined
+	fetch result
+	parts *partSet
 	asked int64
 	// wanted is how many rows the client has asked for, beyond those of fetch.
 	wanted, given int64
@@ -36,9 +37,6 @@ func needsCursor(s *Statement, q *plan.Query) bool { return s.Pauses && q.Lockin
 
 // cursorStep returns the step to declare cursors on, or nil if some operation of the statement does not allow that.
 func (e *execution) cursorStep() *physical.Step {
-	if e.run.keyWrites != nil {
-		return nil
-	}
 	for _, s := range e.stages {
 		if !s.allowsCursor() {
 			return nil
@@ -105,7 +103,7 @@ func (c *declared) Next() ([]byte, error) {
 		if messages, err := c.fetch.Next(); messages != nil || err != nil {
 			return messages, err
 		}
-		got := c.fetch.parts.count
+		got := c.parts.count
 		c.fetch, c.given = nil, c.given+got
 		if err := c.run.endBatch(); err != nil {
 			return nil, err
@@ -139,7 +137,7 @@ func (c *declared) startFetch() error {
 	if err != nil {
 		return err
 	}
-	c.fetch, c.notices = rows, nil
+	c.fetch, c.parts, c.notices = c.run.withKeysChecked(rows), parts, nil
 	return c.run.send(txn.Batch{Pauses: true})
 }
 

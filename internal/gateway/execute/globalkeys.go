@@ -44,6 +44,16 @@ func (r *Run) checkGlobalKeys() error {
 	return err
 }
 
+// withKeysChecked returns the result of a statement, or of its latest FETCH, as the client may get it.
+func (r *Run) withKeysChecked(rows result) result {
+	if r.keyWrites == nil {
+		return rows
+	}
+	r.keyWrites.result.drop()
+	r.keyWrites.result = checked{run: r, inner: rows}
+	return &r.keyWrites.result
+}
+
 // checked is a result that is kept back until the statement's keys have been checked.
 type checked struct {
 	run   *Run

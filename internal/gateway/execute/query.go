@@ -62,10 +62,8 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		}
 		j.locksAhead = true
 	}
-	if j.result, err = e.startByAnyMethod(p); r.keyWrites != nil {
-		r.keyWrites.result = checked{run: r, inner: j.result}
-		j.result = &r.keyWrites.result
-	}
+	rows, err := e.startByAnyMethod(p)
+	j.result = r.withKeysChecked(rows)
 	return true, err
 }
 

@@ -60,15 +60,17 @@ func (c *Checker) write(notes []note) error {
 // part tells the shard's ledger of entries as if they were rows of the user's table, with their digests as shard keys.
 func (c *Checker) part(to change, e *entries) (s txn.Statement) {
 	table := c.Catalog.Roots(to.key.Table.OID)
+	// As locks they go by a table of their own, or a DELETE that asks every shard would seem to have freed them all.
+	locks := shardwire.Table(to.key.Table.OID + 1)
 	if to.claims {
 		s = call(to.shard, "claim_keys", to.key.ID, arrayOf(e.digests), arrayOf(e.owners))
-		s.Access.Seizes = table
+		s.Access.Seizes = locks
 	} else {
 		s = call(to.shard, "release_keys", to.key.ID, arrayOf(e.digests))
 		// Like the check of a foreign key, it has to wait for the commit that adds what it looks for.
-		s.Access.Removes, s.Access.Refers = table, table
+		s.Access.Removes, s.Access.Refers = locks, table
 	}
-	s.Access.Writes, s.Access.Keys = table, e.keys
+	s.Access.Writes, s.Access.Keys = table|locks, e.keys
 	return s
 }
 

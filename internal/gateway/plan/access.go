@@ -197,6 +197,9 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	if !r.AnyTable {
 		access.Direct = access.Reads &^ a.catalog.Tables(r.indirect, catalog.Reads)
 	}
+	if !r.Code { // which would go on before the entries are written
+		access.Seizes = a.catalog.SeizedOnOwnShard(r.footprint)
+	}
 	if r.Notifies {
 		access.Writes |= shardwire.Notifications
 	}

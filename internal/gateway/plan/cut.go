@@ -24,8 +24,9 @@ type cut struct {
 	having *pg.Node
 	// sums are the indexes in shipped of the query's own calls of sum.
 	sums []int
-	// dependents are added to the final GROUP BY.
-	dependents []*pg.Node
+	// groupedByKey are the tables by whose primary keys the query groups. Their other columns are the dependents, which are added to the final GROUP BY.
+	groupedByKey []*scope.Source
+	dependents   []*pg.Node
 	// combiners complete the final aggregates, once the shipped values' types are known.
 	combiners []func(columns []Column) error
 	unfit     bool
@@ -43,6 +44,7 @@ func (b *builder) newCut(p place) (*cut, error) {
 		q.Select.TargetList = append(q.Select.TargetList, tree.Target(o.Name, o.Expr))
 	}
 	c := &cut{builder: b, place: p, q: q, in: input{name: b.newName()}, stopsEarly: stopsEarly(q)}
+	c.groupedByKey = slices.DeleteFunc(slices.Clone(q.Sources), func(table *scope.Source) bool { return !q.GroupsByKeyOf(table) })
 	c.walk(c.keepName)
 	return c, nil
 }
@@ -126,7 +128,7 @@ func (b *builder) shipColumns(p place) (fragment, error) {
 
 // moveColumn also groups by the column if it depends on a primary key, which the input does not have.
 func (c *cut) moveColumn(n *pg.Node, column *scope.Column, group bool) {
-	dependent := c.q.GroupsByKeyOf(column.Source) && !slices.ContainsFunc(c.q.Aggregates, func(a *pg.Node) bool {
+	dependent := slices.Contains(c.groupedByKey, column.Source) && !slices.ContainsFunc(c.q.Aggregates, func(a *pg.Node) bool {
 		return tree.Any(a, func(inner *pg.Node) bool { return inner == n })
 	})
 	c.move(n, group)

@@ -58,6 +58,7 @@ error: INSERT INTO pass VALUES (-101, 2)
 DROP TABLE pass_copy
 
 -- What is not built.
+refused: DO $$BEGIN CREATE UNIQUE INDEX ON pass (color); EXCEPTION WHEN unique_violation THEN END$$
 refused: CREATE UNIQUE INDEX CONCURRENTLY ON pass (id, pin)
 refused: ALTER TABLE pass ADD UNIQUE (id, pin) DEFERRABLE
 refused: ALTER TABLE pass ADD EXCLUDE (id WITH =)

@@ -26,6 +26,14 @@ UPDATE patron SET email = email, id = id
 DELETE FROM patron WHERE id >= 100
 INSERT INTO patron VALUES (100, 3), (101, 4), (102, 5)
 SELECT id, email, count(*) FROM patron GROUP BY id
+SELECT id AS n, email, count(*) FROM patron GROUP BY 1
+SELECT id AS n, email, count(*) FROM patron GROUP BY n ORDER BY n LIMIT 3
+CREATE TABLE post (id int PRIMARY KEY, club int, body json)
+sluice: SELECT create_distributed_table('post', 'club')
+INSERT INTO post SELECT g, g % 5, '{}' FROM generate_series(1, 9) g
+SELECT p.id, p.body, count(m.id) FROM post p LEFT JOIN patron m ON m.club = p.club GROUP BY p.id
+SELECT p.id, p.club, count(*) FROM patron m LEFT JOIN post p ON m.club = p.club GROUP BY 1
+SELECT p.id, p.club, m.email, count(*) FROM patron m JOIN post p ON m.id = p.id GROUP BY 1, m.id
 SELECT * FROM patron WHERE email = 'p7' FOR UPDATE
 
 -- A row that moves keeps its values.

@@ -1,10 +1,11 @@
--- No role may use this schema, and dumps and tools pass over one whose name starts like this.
+-- This schema is for functions that triggers call, and that no role may call itself.
+-- Dumps and tools pass over one whose name starts like this.
 SET LOCAL allow_system_table_mods = on;
 CREATE SCHEMA pg_sluice;
 SET LOCAL allow_system_table_mods = off;
 
 -- The values that a running statement has put into global keys, or taken out. No row of it is ever committed.
-CREATE TABLE pg_sluice.key_notes (
+CREATE TABLE sluice.key_notes (
   xid xid8 NOT NULL,
   -- How often the transaction's notes had been taken before. It spares a long transaction its own dead rows.
   round bigint NOT NULL,
@@ -20,4 +21,4 @@ CREATE TABLE pg_sluice.key_notes (
   -- The value as an error may show it.
   shown text
 ) WITH (autovacuum_analyze_threshold = 2000000000);
-CREATE INDEX ON pg_sluice.key_notes (xid, round);
+CREATE INDEX ON sluice.key_notes (xid, round);

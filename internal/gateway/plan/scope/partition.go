@@ -155,7 +155,12 @@ func (q *Query) SeparatesGroups(chosen func(*Column) bool) bool {
 	among := func(exprs []*pg.Node) bool {
 		return slices.ContainsFunc(exprs, func(e *pg.Node) bool { return q.is(e, chosen) })
 	}
-	if q.Aggregated() && !among(q.grouping) || q.GroupingSets && q.Windows != nil {
+	// A primary key decides the shard key, although it may leave that out. It does not hold for a table's heirs.
+	decidesKey := func(table *Source) bool {
+		r := table.Relation
+		return r != nil && r.GlobalKeys != nil && (r.Partitioned || !r.HasHeirs()) && q.GroupsByKeyOf(table) && chosen(table.Key())
+	}
+	if q.Aggregated() && !among(q.grouping) && !slices.ContainsFunc(q.Sources, decidesKey) || q.GroupingSets && q.Windows != nil {
 		return false
 	}
 	for _, w := range q.Windows {
