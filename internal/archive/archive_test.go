@@ -107,7 +107,7 @@ func TestAShortCopyDoesNotHideAWholeOne(t *testing.T) {
 			check(t, segment.Add([]byte(piece)))
 		}
 	}
-	log, err := shard.Log()
+	log, err := shard.Log(wal.History{Timeline: 2}, 0, 0)
 	check(t, err)
 	if data, err := log.Read(name, 5); string(data) != "abcde" {
 		t.Errorf("got %q, %v", data, err)

@@ -8,8 +8,10 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// A shard's whole WAL is listed at most this often, and for at most a hundredth of the time.
+// WAL that was found once is looked for again a stretch at a time, since points wait meanwhile.
+// That is done at most this often, and for at most a hundredth of the time.
 const (
+	listStretch  = 8000 * wal.SegmentSize
 	listInterval = 10 * time.Second
 	listShare    = 100
 )
@@ -32,7 +34,9 @@ type Written struct {
 // Auditor checks one shard's receipts against the archive that a restore would read.
 type Auditor struct {
 	checked Receipt
-	listDue time.Time
+	// listFrom begins the stretch that is looked for at listDue.
+	listFrom wal.LSN
+	listDue  time.Time
 }
 
 // Check returns an error unless the receipt's base backup, history and WAL are there. It goes by names and sizes.
@@ -42,12 +46,25 @@ func (a *Auditor) Check(s Shard, r Receipt) error {
 	if err := s.FindBase(r.Base); err != nil {
 		return err
 	}
-	continues := before.TermID == r.TermID && before.Base.Name == r.Base.Name && len(r.Written) > 0 && r.Written[0].Start <= before.LSN
-	if began := time.Now(); !continues || began.After(a.listDue) {
-		if err := s.findLog(r); err != nil {
+	began, known := time.Now(), before.TermID == r.TermID && before.Base.Name == r.Base.Name
+	if hasGap := len(r.Written) == 0 || r.Written[0].Start > before.LSN; known && hasGap {
+		if err := s.findLog(r, before.LSN, r.LSN); err != nil {
 			return err
 		}
-		a.listDue, before = began.Add(max(listInterval, listShare*time.Since(began))), Receipt{}
+	}
+	if !known || began.After(a.listDue) {
+		from, to := r.Base.Start, r.LSN
+		if known {
+			from = max(from, a.listFrom)
+			to = min(to, from+listStretch)
+		}
+		if err := s.findLog(r, from, to); err != nil {
+			return err
+		}
+		a.listFrom, a.listDue, before = to, began.Add(max(listInterval, listShare*time.Since(began))), Receipt{}
+		if to == r.LSN {
+			a.listFrom = 0
+		}
 	}
 	for _, file := range r.Written {
 		if file.End < max(before.LSN, r.Base.Start+1) {
@@ -61,7 +78,7 @@ func (a *Auditor) Check(s Shard, r Receipt) error {
 	return nil
 }
 
-func (s Shard) findLog(r Receipt) error {
+func (s Shard) findLog(r Receipt, from, to wal.LSN) error {
 	term, err := s.Term(r.Timeline)
 	if err != nil {
 		return err
@@ -69,11 +86,11 @@ func (s Shard) findLog(r Receipt) error {
 	if term.ID != r.TermID {
 		return fmt.Errorf("%s is of another copy of the cluster", s.termPath(r.Timeline))
 	}
-	log, err := s.Log()
+	log, err := s.Log(term.History, from, to)
 	if err != nil {
 		return err
 	}
-	if name := log.Missing(term.History, r.Base.Start, r.LSN); name != "" {
+	if name := log.Missing(term.History, from, to); name != "" {
 		return fmt.Errorf("WAL segment %s: %w", s.path(walDir, name), fs.ErrNotExist)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -31,10 +32,10 @@ func BaseName(term uint64, at wal.LSN) string {
 	return unique(fmt.Sprintf("%08X%016X", term, uint64(at))) + ".tar.zst"
 }
 
-// PutBase stores the tar file that take writes.
-func (s Shard) PutBase(name string, take func(io.Writer) error) (Base, error) {
+// PutBase stores the tar file that take writes. size is from EstimateBase.
+func (s Shard) PutBase(name string, size int64, take func(io.Writer) error) (Base, error) {
 	base := Base{Name: name, Taken: time.Now().UTC().Truncate(time.Second)}
-	err := s.store.write(s.path(baseDir, name), func(file io.Writer) error {
+	err := s.store.write(s.path(baseDir, name), size, func(file io.Writer) error {
 		compressed, err := zstd.NewWriter(file, quick...)
 		if err != nil {
 			return err
@@ -50,6 +51,13 @@ func (s Shard) PutBase(name string, take func(io.Writer) error) (Base, error) {
 		return errors.Join(err, compressed.Close())
 	})
 	return base, err
+}
+
+func checkRoom(path string, size, room int64) error {
+	if size > room {
+		return fmt.Errorf("%s needs about %d MiB, and has room for %d: %w", path, size>>20, room>>20, syscall.ENOSPC)
+	}
+	return nil
 }
 
 // readLabel finds where recovery begins in a tar file.

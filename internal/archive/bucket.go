@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,12 +23,12 @@ const (
 	bucketScheme    = "s3://"
 	defaultEndpoint = "https://s3.amazonaws.com"
 
-	// requestTime bounds all but a base backup's transfer.
+	// requestTime bounds all but a listing and a base backup's transfer.
 	requestTime = 2 * time.Minute
 	// tries is low because archiving tries again by itself, and shows the error meanwhile.
 	tries = 3
-	// uploadPart is held in memory. An upload has at most 10,000.
-	uploadPart = 64 << 20
+	// An upload's part is held in memory. S3 allows 10,000 of them, and 5 TiB in all.
+	leastPart, largestPart, maxParts = 64 << 20, 512 << 20, 10_000
 )
 
 // completeURL checks a URL, and adds what the environment says of the store, so that it names one place in any process.
@@ -168,21 +167,19 @@ func (b *bucket) read(path string) (data []byte, err error) {
 	return data, err
 }
 
-func (b *bucket) write(path string, fill func(io.Writer) error) error {
+// uploadPart leaves room for twice the size, which is only an estimate.
+func uploadPart(size int64) uint64 { return uint64(min(max(2*size/maxParts, leastPart), largestPart)) }
+
+func (b *bucket) write(path string, size int64, fill func(io.Writer) error) error {
+	if err := checkRoom(path, size, largestPart*maxParts); err != nil {
+		return err
+	}
 	return b.doWithin(context.Background(), "write", path, func(ctx context.Context, client *minio.Client, key string) error {
 		return pipe(fill, func(content io.Reader) error {
-			_, err := client.PutObject(ctx, b.name, key, content, -1, minio.PutObjectOptions{PartSize: uploadPart, SendContentMd5: true})
+			_, err := client.PutObject(ctx, b.name, key, content, -1, minio.PutObjectOptions{PartSize: uploadPart(size), SendContentMd5: true})
 			return err
 		})
 	})
-}
-
-func (b *bucket) open(path string) (body io.ReadCloser, err error) {
-	err = b.doWithin(context.Background(), "read", path, func(ctx context.Context, client *minio.Client, key string) error {
-		body, _, _, err = minio.Core{Client: client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
-		return err
-	})
-	return body, err
 }
 
 func (b *bucket) find(path string) error {
@@ -190,29 +187,6 @@ func (b *bucket) find(path string) error {
 		_, err := client.StatObject(ctx, b.name, key, minio.StatObjectOptions{})
 		return err
 	})
-}
-
-// names lists a growing file, which is a folder here, as one entry.
-func (b *bucket) names(dir string) (names []string, err error) {
-	err = b.do("list", dir, func(ctx context.Context, client *minio.Client, key string) error {
-		names, err = b.list(ctx, client, key)
-		return err
-	})
-	return names, err
-}
-
-func (b *bucket) list(ctx context.Context, client *minio.Client, key string) (names []string, err error) {
-	for object := range client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key + "/"}) {
-		if object.Err != nil {
-			return nil, object.Err
-		}
-		// Some consoles make an empty object for a folder.
-		if name := strings.Trim(strings.TrimPrefix(object.Key, key), "/"); name != "" {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names, ctx.Err() // the listing may end early without an error of its own
 }
 
 func (b *bucket) remove(path string) error {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/sluicedb/sluice/internal/datadir"
 )
 
@@ -29,8 +31,19 @@ func (disk) create(path string, data []byte) error  { return put(path, os.Link, 
 func (disk) replace(path string, data []byte) error { return put(path, os.Rename, content(data)) }
 func (disk) read(path string) ([]byte, error)       { return os.ReadFile(path) }
 
-func (disk) write(path string, fill func(io.Writer) error) error { return put(path, os.Rename, fill) }
-func (disk) open(path string) (io.ReadCloser, error)             { return os.Open(path) }
+func (disk) write(path string, size int64, fill func(io.Writer) error) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(filepath.Dir(path), &stat); err != nil {
+		return &os.PathError{Op: "write", Path: path, Err: err}
+	}
+	// Some network file systems report no size at all.
+	if err := checkRoom(path, size, int64(stat.Bfree)*stat.Frsize); err != nil && stat.Blocks > 0 {
+		return err
+	}
+	return put(path, os.Rename, fill)
+}
+
+func (disk) open(path string) (io.ReadCloser, error) { return os.Open(path) }
 
 func (disk) find(path string) error {
 	_, err := os.Stat(path)
@@ -57,15 +70,6 @@ func checkSize(file *os.File, least int64) error {
 		return cutShort(file.Name())
 	}
 	return err
-}
-
-func (disk) names(dir string) ([]string, error) {
-	entries, err := os.ReadDir(dir)
-	list := make([]string, len(entries))
-	for i, entry := range entries {
-		list[i] = entry.Name()
-	}
-	return list, err
 }
 
 func content(text []byte) func(io.Writer) error {

@@ -3,7 +3,6 @@ package archive
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -39,7 +38,7 @@ func (d Dir) Prune(now time.Time, tick timestamp.Timestamp, keep time.Duration) 
 		return nil
 	}
 	// Points go first, so that none is ever listed without its files.
-	if err := removeIn(d.store(), d.path(pointsDir), func(name string) bool { return name < files[first] }); err != nil {
+	if err := removeBefore(d.store(), d.path(pointsDir), files[first]); err != nil {
 		return err
 	}
 	for shard, place := range latest.Shards {
@@ -60,21 +59,32 @@ func (p Point) elapsed() time.Duration { return timestamp.Timestamp{Tick: p.Tick
 
 // prune removes what precedes a base backup.
 func (s Shard) prune(base Base) error {
-	const timelineDigits = 8
-	start := wal.SegmentName(0, base.Start)[timelineDigits:]
-	return errors.Join(
-		removeIn(s.store, s.path(baseDir), func(name string) bool { return name < base.Name }),
-		removeIn(s.store, s.path(walDir), func(name string) bool {
-			segment, _, _ := strings.Cut(name, ".")
-			return len(segment) == timelineDigits+len(start) && segment[timelineDigits:] < start
-		}),
-	)
+	return errors.Join(removeBefore(s.store, s.path(baseDir), base.Name), s.pruneLog(base.Start))
 }
 
-func removeIn(s store, dir string, old func(name string) bool) error {
+func (s Shard) pruneLog(start wal.LSN) error {
+	_, first, _ := splitSegment(wal.SegmentName(0, start))
+	var failure error
+	err := s.store.walk(s.path(walDir), "", func(name string) string {
+		timeline, number, ok := splitSegment(name)
+		if !ok {
+			return name
+		}
+		if number >= first {
+			return pastTimeline(timeline)
+		}
+		if failure = s.store.remove(s.path(walDir, name)); failure != nil {
+			return stop
+		}
+		return name
+	})
+	return errors.Join(err, failure)
+}
+
+func removeBefore(s store, dir, kept string) error {
 	files, err := s.names(dir)
 	for _, name := range files {
-		if err == nil && old(name) {
+		if err == nil && name < kept {
 			err = s.remove(dir + "/" + name)
 		}
 	}

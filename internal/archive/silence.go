@@ -10,7 +10,7 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// silenceLimit is how long a connection to a store may move no byte. A base backup's transfer has no other limit.
+// silenceLimit is how long a connection to a store may move no byte. A listing and a base backup's transfer have no other limit.
 const silenceLimit = 30 * time.Second
 
 // newTransport returns one whose connections fail after that much silence.
@@ -64,10 +64,10 @@ type watchedDisk struct {
 
 func (d watchedDisk) watch() *time.Timer { return time.AfterFunc(silenceLimit, d.stalled) }
 
-func (d watchedDisk) write(path string, fill func(io.Writer) error) error {
+func (d watchedDisk) write(path string, size int64, fill func(io.Writer) error) error {
 	timer := d.watch()
 	defer timer.Stop()
-	return d.disk.write(path, func(file io.Writer) error {
+	return d.disk.write(path, size, func(file io.Writer) error {
 		timer.Stop() // the source may take its time
 		defer timer.Reset(silenceLimit)
 		return fill(watchedFile{disk: d, writer: file})

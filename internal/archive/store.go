@@ -19,7 +19,8 @@ type store interface {
 	read(path string) ([]byte, error)
 
 	// write and open are for a file of any size, which appears only once it is whole.
-	write(path string, fill func(io.Writer) error) error
+	// write fails at once if about size bytes cannot fit.
+	write(path string, size int64, fill func(io.Writer) error) error
 	open(path string) (io.ReadCloser, error)
 	find(path string) error
 
@@ -29,7 +30,8 @@ type store interface {
 	// findGrown fails unless the file has all that it had at a mark.
 	findGrown(path string, m Mark) error
 
-	// names lists a directory in order.
+	// walk visits the names after some name in a directory, and names gives all of a small one.
+	walk(dir, after string, visit visitor) error
 	names(dir string) ([]string, error)
 	remove(path string) error
 }

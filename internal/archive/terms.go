@@ -22,14 +22,18 @@ type Term struct {
 	ID string `json:",omitempty"`
 }
 
+func (t Term) file() []byte {
+	text, _ := json.Marshal(t)
+	return encodePiece(text)
+}
+
 func (s Shard) termPath(timeline uint64) string {
 	return s.path(walDir, fmt.Sprintf(historyName, timeline))
 }
 
 // PutTerm stores a term before any of its WAL. It fails with fs.ErrExist if another has its number.
 func (s Shard) PutTerm(term Term) error {
-	text, _ := json.Marshal(term)
-	path, file := s.termPath(term.Timeline), encodePiece(text)
+	path, file := s.termPath(term.Timeline), term.file()
 	err := s.store.create(path, file)
 	if !errors.Is(err, fs.ErrExist) {
 		return err
@@ -54,13 +58,23 @@ func (s Shard) Term(timeline uint64) (term Term, err error) {
 }
 
 // LastTerm returns the highest term that can be read, or the zero one.
-func (l Log) LastTerm() (Term, error) {
-	for _, name := range slices.Backward(l.files) {
-		var timeline uint64
-		if _, err := fmt.Sscanf(name, historyName, &timeline); err != nil || name != fmt.Sprintf(historyName, timeline) {
-			continue
+func (s Shard) LastTerm() (Term, error) {
+	var timelines []uint64
+	err := s.store.walk(s.path(walDir), "", func(name string) string {
+		if timeline, _, ok := splitSegment(name); ok {
+			return pastTimeline(timeline)
 		}
-		if term, err := l.shard.Term(timeline); !errors.Is(err, ErrDamaged) {
+		var timeline uint64
+		if _, err := fmt.Sscanf(name, historyName, &timeline); err == nil && name == fmt.Sprintf(historyName, timeline) {
+			timelines = append(timelines, timeline)
+		}
+		return name
+	})
+	if err != nil {
+		return Term{}, err
+	}
+	for _, timeline := range slices.Backward(timelines) {
+		if term, err := s.Term(timeline); !errors.Is(err, ErrDamaged) {
 			return term, err
 		}
 	}

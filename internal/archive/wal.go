@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -75,17 +76,36 @@ func (s *Segment) Add(data []byte) error {
 	return nil
 }
 
-// Log reads the WAL that a shard had archived when the Log was made.
+// Log reads a stretch of the WAL that a shard had archived when the Log was made.
 type Log struct {
 	shard Shard
 	files []string
 }
 
-// Log lists the shard's WAL.
-func (s Shard) Log() (Log, error) {
-	files, err := s.store.names(s.path(walDir))
-	return Log{s, files}, err
+// Log lists the segments of a history from that of start to that of end.
+func (s Shard) Log(history wal.History, start, end wal.LSN) (Log, error) {
+	log, last := Log{shard: s}, history.SegmentName(end)+"/"
+	err := s.store.walk(s.path(walDir), history.SegmentName(start), func(name string) string {
+		if name > last {
+			return stop
+		}
+		log.files = append(log.files, name)
+		return name
+	})
+	return log, err
 }
+
+// splitSegment takes a file in walDir. If that holds a segment, it returns the two parts of the segment's name.
+func splitSegment(file string) (timeline, number string, ok bool) {
+	const timelineDigits, digits = 8, 24
+	if segment, _, _ := strings.Cut(file, "."); len(segment) == digits {
+		return segment[:timelineDigits], segment[timelineDigits:], true
+	}
+	return "", "", false
+}
+
+// pastTimeline sorts after all of a timeline's files. Its history sorts first among them.
+func pastTimeline(timeline string) string { return timeline + "G" }
 
 // copies returns the files that hold a segment.
 func (l Log) copies(name string) []string {

@@ -200,7 +200,11 @@ func (n *node) storeBase(ctx context.Context, part archive.Shard, request baseRe
 	if err := fit(); err != nil {
 		return archive.Base{}, err
 	}
-	base, err := part.PutBase(request.Name, func(w io.Writer) error {
+	size, err := archive.EstimateBase(n.postgres.Files())
+	if err != nil {
+		return archive.Base{}, err
+	}
+	base, err := part.PutBase(request.Name, size, func(w io.Writer) error {
 		return cmp.Or(n.postgres.WriteBase(ctx, w), fit())
 	})
 	if err == nil {

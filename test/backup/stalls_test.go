@@ -24,6 +24,8 @@ import (
 type stalling struct {
 	url   string
 	armed atomic.Value
+	// forGood keeps a download from being resumed.
+	forGood atomic.Bool
 }
 
 // silence is a body that never goes on.
@@ -42,11 +44,15 @@ func stallBefore(t *testing.T, store *objectStore) *stalling {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.addr})
 	proxy.FlushInterval = -1
 	proxy.ModifyResponse = func(r *http.Response) error {
-		if strikes(r.Request, http.MethodGet) {
+		sent, silent := r.ContentLength/2, strikes(r.Request, http.MethodGet)
+		if r.StatusCode == http.StatusPartialContent && s.forGood.Load() {
+			sent, silent = 0, true
+		}
+		if silent {
 			r.Body = struct {
 				io.Reader
 				io.Closer
-			}{io.MultiReader(io.LimitReader(r.Body, r.ContentLength/2), silence{t.Context()}), r.Body}
+			}{io.MultiReader(io.LimitReader(r.Body, sent), silence{t.Context()}), r.Body}
 		}
 		return nil
 	}
@@ -82,7 +88,20 @@ func TestAStalledDownloadEndsARestore(t *testing.T) {
 	c.awaitPoint(t)
 	testcluster.Check(t, c.Down())
 	store.armed.Store(http.MethodGet)
+	store.forGood.Store(true)
 	c.wantRefusal(t, "latest", "/base/")
+}
+
+func TestARestoreResumesADownloadThatStalledOnce(t *testing.T) {
+	store := stallBefore(t, startObjectStore(t))
+	c := startAt(t, store.url, 1, 1)
+	c.Session(t, 0).RunEach(createNotes, addNotes)
+	point := c.awaitPoint(t)
+	store.armed.Store(http.MethodGet)
+	c.wantRestored(t, point, "100", countNotes)
+	if store.armed.Load() != "" {
+		t.Error("no download has stalled")
+	}
 }
 
 func TestABucketPathWithTwoSlashesRestores(t *testing.T) {

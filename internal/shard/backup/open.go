@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/archive"
@@ -46,14 +47,12 @@ func (s *Shipper) open(ctx context.Context) error {
 		return s.Dir.Foreign()
 	}
 	known.Location, known.Identity = string(s.Dir), identity
-	log, err := s.enter(ctx, part, known)
-	if err != nil {
+	if err := s.enter(ctx, part, known); err != nil {
 		return err
 	}
 	s.identity = identity
 	s.owned.Store(&identity)
-	s.resume(part, log, place)
-	return nil
+	return s.resume(part, place)
 }
 
 // identify begins an archive only for shard 0, and only at a new location. An empty one may be a bare mount point.
@@ -99,17 +98,13 @@ func (s *Shipper) latestPlace() (archive.Place, error) {
 }
 
 // enter makes this term the archive's last, unless that is one which the meta nodes never heard of. They hear of it first.
-func (s *Shipper) enter(ctx context.Context, part archive.Shard, known topology.Archiving) (archive.Log, error) {
-	log, err := part.Log()
+func (s *Shipper) enter(ctx context.Context, part archive.Shard, known topology.Archiving) error {
+	last, err := part.LastTerm()
 	if err != nil {
-		return log, err
-	}
-	last, err := log.LastTerm()
-	if err != nil {
-		return log, err
+		return err
 	}
 	if !s.term.Follows(last, known.Terms) {
-		return log, s.Dir.Foreign()
+		return s.Dir.Foreign()
 	}
 	// The last stays known however many terms fail to write theirs.
 	terms := []string{s.term.ID}
@@ -120,29 +115,35 @@ func (s *Shipper) enter(ctx context.Context, part archive.Shard, known topology.
 	}
 	known.Terms = terms
 	if err := s.Memory.Remember(ctx, known); err != nil {
-		return log, err
+		return err
 	}
 	if err := part.PutTerm(s.term); errors.Is(err, fs.ErrExist) {
-		return log, s.Dir.Foreign()
+		return s.Dir.Foreign()
 	} else if err != nil {
 		s.owned.Store(&known.Identity)
-		return log, err
+		return err
 	}
 	// Another copy of the cluster may have entered meanwhile.
-	if log, err = part.Log(); err == nil {
-		last, err = log.LastTerm()
-	}
+	last, err = part.LastTerm()
 	if err == nil && last.ID != s.term.ID {
 		err = fmt.Errorf("%s does not list term %d as its last", s.Dir, s.term.Timeline)
 	}
-	return log, err
+	return err
 }
 
 // resume goes on from a place if the archive still has all that leads there, and else begins anew.
-func (s *Shipper) resume(part archive.Shard, log archive.Log, place archive.Place) {
-	if place.Base.Name == "" || log.Missing(s.History, place.Base.Start, place.LSN) != "" || part.FindBase(place.Base) != nil {
+func (s *Shipper) resume(part archive.Shard, place archive.Place) error {
+	if place.Base.Name == "" {
 		s.begin(s.Log.Durable(), archive.Base{})
-		return
+		return nil
+	}
+	log, err := part.Log(s.History, place.Base.Start, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	if log.Missing(s.History, place.Base.Start, place.LSN) != "" || part.FindBase(place.Base) != nil {
+		s.begin(s.Log.Durable(), archive.Base{})
+		return nil
 	}
 	// A copy of an archive that was being written may end in a short file.
 	if place.Base.Start/wal.SegmentSize < place.LSN/wal.SegmentSize {
@@ -155,4 +156,5 @@ func (s *Shipper) resume(part archive.Shard, log archive.Log, place archive.Plac
 		}
 	}
 	s.begin(place.LSN, place.Base)
+	return nil
 }

@@ -33,6 +33,12 @@ func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	return s.Vouch(ctx)
 }
 
+// Files returns the data directory, for reading.
+func (s *Server) Files() fs.FS {
+	files, _ := fs.Sub(s.root.FS(), dataDir) // the name is valid
+	return files
+}
+
 // Unpack makes the data directory of a server that has none from a base backup.
 func (s *Server) Unpack(files *tar.Reader) error {
 	if err := s.mkdir(dataDir); err != nil {

@@ -84,7 +84,7 @@ func (j *job) recover(ctx context.Context, number int, s *shard) error {
 
 // fetchWAL gives the server its log up to the place, and not a byte more.
 func (s *shard) fetchWAL(ctx context.Context, part archive.Shard, place archive.Place, history wal.History) error {
-	log, err := part.Log()
+	log, err := part.Log(history, place.Base.Start, place.LSN)
 	if err != nil {
 		return err
 	}
