@@ -195,7 +195,10 @@ func TestOutageAndDamage(t *testing.T) {
 		report := c.Status(t.Context())
 		return report.Archive != nil && strings.Contains(report.Archive.Problem, c.archive) && report.Archive.Age > 2
 	})
+	primary := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
+	unarchived := primary.Run("SELECT pg_walfile_name(pg_current_wal_lsn())")
 	fill(conn)
+	primary.Await("0", "CHECKPOINT; SELECT count(*) FROM pg_ls_waldir() WHERE name = '%s'", unarchived)
 	conn.Run("INSERT INTO notes VALUES (2)")
 	testcluster.Check(t, os.Rename(c.archive+".away", c.archive))
 	after := c.awaitPoint(t)
