@@ -31,6 +31,8 @@ type Access struct {
 	Probes bool
 	// Skips marks SKIP LOCKED and NOWAIT.
 	Skips bool
+	// Settles says that it may run the checks that earlier statements have deferred, and so wait for the keys that those stored.
+	Settles bool
 	// Mild says that its Locks are all weaker than FOR UPDATE, and so let the checks of foreign keys through.
 	Mild bool
 	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
@@ -67,7 +69,7 @@ type Access struct {
 	Seizes Tables
 	// Removes has those where it may free a unique key, and Rekeys those where that waits for whoever refers to the row.
 	Removes, Rekeys Tables
-	// Named has those where it frees only keys of Row, unless that is zero, and takes only keys of Seized, unless that is empty.
+	// Named has those where the keys that it frees are confined by Freed, and those that it takes by Seized.
 	Named Tables `json:"-"`
 	// Steady has those among Reads that must not be seen to change while it runs, at READ COMMITTED too.
 	// The code that a write to a reference table sets off reads them on every copy.
@@ -81,8 +83,20 @@ type Access struct {
 	Row Row
 	// Parents, unless empty, has all the rows that it may lock in Refers.
 	Parents []Row
-	// Seized has the rows whose keys it may take over in Named.
-	Seized []Row `json:"-"`
+	// Seized and Freed are for Named.
+	Seized, Freed ColumnValues `json:"-"`
+}
+
+// ColumnValues confines some rows: in each column of which it lists values, each row has one of those.
+// A value is named as the Row of a key with only that column.
+type ColumnValues []Row
+
+// Excludes reports whether no row fits both.
+func (v ColumnValues) Excludes(other ColumnValues) bool {
+	return slices.ContainsFunc(v, func(first Row) bool {
+		isShared := func(value Row) bool { return value.key() == first.key() && slices.Contains(other, value) }
+		return slices.ContainsFunc(other, first.Differs) && !slices.ContainsFunc(v, isShared)
+	})
 }
 
 // Row names a row by its values in one of its table's unique keys.

@@ -87,11 +87,11 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [20]*bool {
+func (a *Access) bits() [21]*bool {
 	return [...]*bool{
 		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Probes, &a.Lockless,
 		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares, &a.Mild,
-		&a.Heard,
+		&a.Heard, &a.Settles,
 	}
 }
 
@@ -99,7 +99,7 @@ func appendAccess(b []byte, a *Access) []byte {
 	bits := a.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Seizes))
 	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Named), uint64(a.Steady), uint64(a.Direct), uint64(a.Row))
-	return appendList(appendList(appendList(b, a.Keys.Hashes), a.Parents), a.Seized)
+	return appendList(appendList(appendList(appendList(b, a.Keys.Hashes), a.Parents), a.Seized), a.Freed)
 }
 
 func (d *decoder) access() Access {
@@ -108,7 +108,7 @@ func (d *decoder) access() Access {
 		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
 		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()), Named: Tables(d.number()),
 		Steady: Tables(d.number()), Direct: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)},
-		Parents: decodeList[Row](d), Seized: decodeList[Row](d),
+		Parents: decodeList[Row](d), Seized: decodeList[Row](d), Freed: decodeList[Row](d),
 	}
 	bits := a.bits()
 	unpack(bits[:], packed)

@@ -37,6 +37,7 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 		trigger    = "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN new; END$$; CREATE %s FOR EACH ROW EXECUTE FUNCTION f();"
 		run        = "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END';"
 		ring       = "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (1), (2); ALTER SEQUENCE t_id_seq MAXVALUE 2 CYCLE;"
+		pairs      = "CREATE TABLE t (a int, b int, PRIMARY KEY (a, b)); INSERT INTO t VALUES (1, 2);"
 		parts      = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT;" + row
 	)
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
@@ -65,6 +66,13 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 		"freed by a cascade": {
 			"CREATE TABLE t (id int PRIMARY KEY, up int REFERENCES t ON DELETE CASCADE); INSERT INTO t VALUES (1, NULL), (2, 1)",
 			remove, "INSERT INTO t VALUES (2)",
+		},
+		"part of a key":          {pairs, "DELETE FROM t WHERE a = 1", "INSERT INTO t VALUES (2, 1), (1, 2)"},
+		"part of one key in two": {pairs + "CREATE UNIQUE INDEX ON t (b)", "DELETE FROM t WHERE a = 1", "INSERT INTO t VALUES (2, 2)"},
+		"part that is assigned":  {pairs + "INSERT INTO t VALUES (2, 2)", "DELETE FROM t WHERE a = 1", "UPDATE t SET a = 1 WHERE a = 2"},
+		"dynamic SQL beside a keyed update": {
+			table + "INSERT INTO t VALUES (1), (2);" + fmt.Sprintf(trigger, "EXECUTE 'UPDATE t SET id = 3 WHERE id = 1'", "TRIGGER f AFTER UPDATE OF n ON t"),
+			"UPDATE t SET n = 1 WHERE id = 2", row,
 		},
 		"merge":     {table + row, remove, "MERGE INTO t USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT VALUES (1)"},
 		"view":      {table + row + "CREATE VIEW v AS SELECT id AS key FROM t", remove, "INSERT INTO v VALUES (1)"},
@@ -104,6 +112,29 @@ func TestAKeyFromASequenceThatIsBehindItsTable(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	k := takeover{"CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (1)", "DELETE FROM t", "INSERT INTO t DEFAULT VALUES"}
 	testcluster.KnownBug(t, "drawn-key-misses-holder", k.misses(t, c))
+}
+
+func TestADeferredCheckSeesWhoFreedItsKey(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_keys (id int UNIQUE INITIALLY DEFERRED); CREATE TABLE @t_sold (id int)")
+	s.do("CREATE FUNCTION @t_check() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'")
+	holder := s.another(1)
+	for id, check := range []string{"SET CONSTRAINTS ALL IMMEDIATE", "SELECT @t_check()"} {
+		with := func(sql string) string { return s.names.Replace(strings.ReplaceAll(sql, "#", fmt.Sprint(id))) }
+		s.do(with("INSERT INTO @t_keys VALUES (#)"))
+		holder.do(with("BEGIN; DELETE FROM @t_keys WHERE id = #; INSERT INTO @t_sold VALUES (#)"))
+		s.do("BEGIN; " + values)
+		s.do(with("INSERT INTO @t_keys VALUES (#)"))
+		holder.do("COMMIT")
+		sold, err := s.Try("%s", with(check))
+		if err == nil {
+			sold, err = s.Try("%s", with("SELECT count(*) FROM @t_sold WHERE id = #"))
+		}
+		if sold != "1" && testcluster.SQLState(err) != "40001" {
+			t.Errorf("after %s the count gave %q, %v", check, sold, err)
+		}
+		s.do("ROLLBACK")
+	}
 }
 
 // neighbours are two transactions that share no row. In their statements, # is a number that no other transaction has.
@@ -165,17 +196,20 @@ var (
 
 func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	const replaceTags = "DELETE FROM t WHERE owner = #; INSERT INTO t VALUES (#, 1), (#, 2)"
 	const enqueue = "CREATE FUNCTION enqueue(who int) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (DEFAULT, who)'"
 	for name, n := range map[string]neighbours{
-		"job queue":           {ownedRows, between(insertDrawn), between("DELETE FROM t WHERE owner = #")},
-		"queue in a function": {ownedRows + enqueue, between("SELECT enqueue(#)"), between(deleteOwn)},
-		"beside a ring":       {ownedRows + "CREATE SEQUENCE ring CYCLE", between("INSERT INTO t VALUES (nextval('t_id_seq'), #)"), between("DELETE FROM t WHERE owner = #")},
-		"given keys":          {ownedRows, between(insertGiven + ", (200#, #)"), between(deleteOwn)},
-		"mutexes":             {ownedRows, between(insertGiven + " ON CONFLICT DO NOTHING"), between(insertGiven + "; DELETE FROM t WHERE id = 100#")},
-		"cascade":             {ownedRows + "CREATE TABLE c (id int REFERENCES t ON DELETE CASCADE)", between(insertGiven), between(deleteOwn)},
-		"expression index":    {ownedRows + "CREATE UNIQUE INDEX ON t (lower(name)) WHERE owner > 0", between(updateOwn), between(updateOwn)},
-		"audited":             {audited, between(insertGiven), between(deleteOwn)},
-		"audited dynamically": {dynamicallyAudited, between(insertDrawn), between(updateOwn)},
+		"job queue":                           {ownedRows, between(insertDrawn), between("DELETE FROM t WHERE owner = #")},
+		"queue in a function":                 {ownedRows + enqueue, between("SELECT enqueue(#)"), between(deleteOwn)},
+		"beside a ring":                       {ownedRows + "CREATE SEQUENCE ring CYCLE", between("INSERT INTO t VALUES (nextval('t_id_seq'), #)"), between("DELETE FROM t WHERE owner = #")},
+		"given keys":                          {ownedRows, between(insertGiven + ", (200#, #)"), between(deleteOwn)},
+		"mutexes":                             {ownedRows, between(insertGiven + " ON CONFLICT DO NOTHING"), between(insertGiven + "; DELETE FROM t WHERE id = 100#")},
+		"cascade":                             {ownedRows + "CREATE TABLE c (id int REFERENCES t ON DELETE CASCADE)", between(insertGiven), between(deleteOwn)},
+		"expression index":                    {ownedRows + "CREATE UNIQUE INDEX ON t (lower(name)) WHERE owner > 0", between(updateOwn), between(updateOwn)},
+		"audited":                             {audited, between(insertGiven), between(deleteOwn)},
+		"audited dynamically":                 {dynamicallyAudited, between(insertDrawn), between(updateOwn)},
+		"indexed column, audited dynamically": {dynamicallyAudited + "; CREATE INDEX ON t (n)", between(updateOwn), between(updateOwn + "; " + strings.Replace(updateOwn, "1", "2", 1))},
+		"children replaced":                   {"CREATE TABLE t (owner int, tag int, PRIMARY KEY (owner, tag)); INSERT INTO t SELECT g, 1 FROM generate_series(1, 99) g", between(replaceTags), between(replaceTags)},
 		"one tenant": {
 			"CREATE TABLE t (k int, id serial, owner int, PRIMARY KEY (k, id)); SELECT create_distributed_table('t', 'k'); INSERT INTO t (k) SELECT 1 FROM generate_series(1, 99)",
 			between("INSERT INTO t (k, owner) VALUES (1, #); INSERT INTO t VALUES (1, 100#)"), between("DELETE FROM t WHERE k = 1 AND id = #"),

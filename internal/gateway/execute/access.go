@@ -27,7 +27,7 @@ func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	} else {
 		access.Pointed = false
 	}
-	access.Parents, access.Seized = r.namedRows(q.Parents), r.namedRows(q.Seized)
+	access.Parents, access.Seized, access.Freed = r.namedRows(q.Parents), r.namedRows(q.Seized), r.namedRows(q.Freed)
 	return access
 }
 

@@ -128,7 +128,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	q.ChangesGlobalKeys = a.catalog.ChangesGlobalKeys(a.reach.footprint)
-	q.Access.Named, q.Seized = a.namedKeys()
+	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.textUse = textUse(a.reach.Effects)
@@ -170,7 +170,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if a.setsConstraintsMidway() {
 		q.Split = nil
 	}
-	if q.SetsConstraints = a.reach.SetsConstraints; q.SetsConstraints && len(a.reach.footprint) == 0 {
+	q.SetsConstraints, q.Access.Settles = a.reach.SetsConstraints, a.reach.SetsConstraints
+	if q.SetsConstraints && len(a.reach.footprint) == 0 {
 		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
 	}
 	return q, checkSettings(q.Sets)

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -33,36 +32,54 @@ func writeOf(statement *pg.Node) routine.Table {
 	return write
 }
 
-// namedKeys returns Access.Named, and the rows of Access.Seized.
-func (a *analysis) namedKeys() (shardwire.Tables, []*Turn) {
+// namedKeys returns Access.Named, and the values of Access.Seized and Freed.
+func (a *analysis) namedKeys() (named shardwire.Tables, seized, freed []*Turn) {
 	q := a.bound.Root
 	if len(a.bound.Tables) != 1 || q.Target == nil || q.Target.Relation == nil || q.Write.GetMergeStmt() != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
 	r, write := q.Target.Relation, writeOf(q.Write)
 	if r.Parent != 0 { // its rows have other names by way of the parent
-		return 0, nil
+		return 0, nil, nil
 	}
 	if write.Inserted && a.catalog.KeyTouch(r, write)&catalog.Removes != 0 { // an upsert may change the keys of a row that it does not name
-		return 0, nil
+		return 0, nil, nil
 	}
-	named := a.catalog.Roots(r.OID) &^ a.catalog.Tables(a.reach.setOff, catalog.Seizes|catalog.Removes)
-	var seized []*Turn
-	keys := a.catalog.SeizedKeys(r, write)
-	for _, stored := range a.storedRows(q) {
-		for _, key := range keys {
-			known := maps.Clone(stored)
-			maps.DeleteFunc(known, func(name string, _ physical.Key) bool {
-				return !slices.Contains(key.Columns, name) || a.mayAssign([]string{name})
-			})
-			row := rowWith(r, known)
-			if row == nil {
-				return named, nil
-			}
-			seized = append(seized, row)
+	named = a.catalog.Roots(r.OID) &^ a.catalog.Tables(a.reach.setOff, catalog.Seizes|catalog.Removes)
+	keys, stored := a.catalog.SeizedKeys(r, write), a.storedRows(q)
+	var matched []map[string]physical.Key
+	if a.catalog.KeyTouch(r, write)&catalog.Removes != 0 {
+		matched = append(matched, a.knownColumns(q.Target))
+	}
+	for i := range r.Columns {
+		name := r.Columns[i].Name
+		has := func(key catalog.Unique) bool { return slices.Contains(key.Columns, name) }
+		inEveryKey := keys != nil && !slices.ContainsFunc(keys, func(key catalog.Unique) bool { return !has(key) })
+		if inEveryKey && !a.mayAssign([]string{name}) {
+			seized = append(seized, columnValues(r, name, stored)...)
+		}
+		if slices.ContainsFunc(r.Unique, has) {
+			freed = append(freed, columnValues(r, name, matched)...)
 		}
 	}
-	return named, seized
+	return named, seized, freed
+}
+
+// columnValues names a column's value in each of some rows, or returns nil unless all are known.
+func columnValues(r *catalog.Relation, column string, rows []map[string]physical.Key) (values []*Turn) {
+	for _, row := range rows {
+		value, known := row[column]
+		if !known {
+			return nil
+		}
+		key := lastingKey(r, []string{column})
+		collides := func(c catalog.Column) bool { return c.Name != column && shardwire.UniqueKeyOf([]string{c.Name}) == key }
+		if slices.ContainsFunc(r.Columns, collides) {
+			return nil
+		}
+		values = append(values, &Turn{Key: key, Values: []physical.Key{value}})
+	}
+	return values
 }
 
 // storedRows returns the known columns of each row that a write stores, as they are before its assignments. It is nil if they cannot be listed.

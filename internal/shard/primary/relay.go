@@ -27,6 +27,10 @@ type relay struct {
 // run sends the pipeline and reads up to ReadyForQuery. The last rows stay with the branch for its Done.
 func (x *relay) run() {
 	t, job, backend := x.t, &x.Job, x.backend
+	// A rollback lets go of tables, whose updates selectKeys then no longer counts.
+	if job.Begin != core.Continue || job.End == core.Undo || x.Request != nil && x.Request.Rewinds() {
+		x.keptKeys = 0
+	}
 	interruptible := job.Statements != nil || job.Settle
 	if interruptible || x.head != nil {
 		t.mu.Lock()
@@ -105,6 +109,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 		if bytes.HasSuffix(m, []byte(" 0\x00")) {
 			x.Result.Empty = append(x.Result.Empty, position)
 		}
+		x.countUpdate(s, m)
 		x.at++
 		x.Result.Completed = position + 1
 	case 'T', 'n':
@@ -161,7 +166,7 @@ func (x *relay) ownRow(current step, m pgwire.Message) {
 		}
 		noteLock(result, m, x.t.config.Shard)
 	case current == givesKeys:
-		noteKeys(result, m, x.t.config.Shard)
+		noteKeys(result, m, x.t.config.Shard, x.keptKeys)
 	case current == givesTableLocks:
 		result.TableLocks = append(result.TableLocks, tableLock(first, second))
 	case len(first) != 8:
