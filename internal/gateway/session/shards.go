@@ -27,7 +27,8 @@ func (s *session) admit(st *statement) error {
 		return err
 	}
 	s.replay.ahead.noteWrite(cat, st.plan)
-	if !tx.queried {
+	// Any catalog from before the snapshot will do, such as that of the DDL for which a first LOCK has waited.
+	if !tx.queried || cat != tx.first && !cat.Private && !s.txn.TookSnapshot() {
 		tx.queried, tx.first = true, cat
 	}
 	s.noteDraws(st.plan)

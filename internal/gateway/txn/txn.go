@@ -113,6 +113,9 @@ func (t *Txn) Attempt() txid.Attempt { return t.core.ID() }
 // HasSnapshot reports whether the attempt has taken a snapshot that later statements may use.
 func (t *Txn) HasSnapshot() bool { return t.pinned.Load() != 0 }
 
+// TookSnapshot reports whether a REPEATABLE READ attempt has taken its snapshot, even one that it expects to need no more.
+func (t *Txn) TookSnapshot() bool { return t.holds(t.core.TookSnapshot) }
+
 // Undoes reports whether a retry would undo anything that has been sent.
 func (t *Txn) Undoes() bool { return t.core.Undoes() }
 

@@ -26,6 +26,9 @@ type parking struct {
 	// since is when the Request first met the lock, or zero, and blockers held it at the last look.
 	since    time.Duration
 	blockers []*Branch
+	// patience is how long it now stays in PostgreSQL's queue. That doubles whenever one that it waited for
+	// has ended, or lockers who take turns would always be ahead of it.
+	patience time.Duration
 }
 
 // mayPark reports whether b's statements can be undone unnoticed, and would lose nothing with their place in the lock's queue.
@@ -42,6 +45,9 @@ func (b *Branch) mayPark() bool {
 
 func (c *Core) beginParking(b *Branch, blockers []*Branch) {
 	p := &b.parking
+	if c.now-b.since < p.patience {
+		return
+	}
 	p.wanted, p.blockers = true, blockers
 	if p.since == 0 {
 		p.since = b.since
@@ -63,12 +69,16 @@ func (c *Core) park(b *Branch) bool {
 	if timeout := b.Request.LockTimeout; timeout > 0 {
 		deadline = p.since + timeout
 	}
+	gone := !slices.ContainsFunc(p.blockers, func(other *Branch) bool { return other.state != ended })
 	switch {
 	case b.canceled:
 		return c.fail(b, Cancellation())
 	case deadline != 0 && c.now >= deadline:
 		return c.fail(b, lockTimeout())
-	case !p.wanted || !slices.ContainsFunc(p.blockers, func(other *Branch) bool { return other.state != ended }):
+	case !p.wanted || gone:
+		if slices.ContainsFunc(p.blockers, func(other *Branch) bool { return other.state == ended }) {
+			p.patience = max(2*p.patience, firstUnpark)
+		}
 		p.wanted, b.search = false, search{}
 		return c.beginRun(b)
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -23,4 +24,29 @@ func TestAStatementWhoseRowsWaitInTheOutboxIsNotParked(t *testing.T) {
 		c.event(Ran)
 	}
 	c.run().expect(shardwire.None)
+}
+
+// It loses its place in PostgreSQL's queue each time, so lockers who take turns would keep it out for good.
+func TestAStatementThatALockerHasOvertakenStaysLongerInTheQueue(t *testing.T) {
+	r := newRig(t, 4)
+	c := r.client().send(releasing, read(accounts, 1))
+	for _, patience := range []time.Duration{0, firstUnpark, 2 * firstUnpark, 4 * firstUnpark} {
+		locker := r.client().send(shardwire.Request{}, lock(1)).run()
+		blocked := Event{Kind: Inspected, Branch: &c.Branch, Inspection: &Inspection{Blocked: true, OnTable: true, Blockers: []*Branch{&locker.Branch}}}
+		if patience > 0 {
+			r.pass(patience - 1)
+			if r.step(blocked); c.parking.wanted {
+				t.Fatalf("it leaves the queue before %v", patience)
+			}
+			r.pass(1)
+		}
+		if r.step(blocked); !c.parking.wanted {
+			t.Fatalf("it keeps its backend after %v", patience)
+		}
+		c.running, c.Result = false, Result{Failure: Cancellation(), Open: true}
+		c.event(Ran)
+		c.run().expectWaiting()
+		locker.event(HungUp)
+		locker.run()
+	}
 }

@@ -104,6 +104,9 @@ func (a *Attempt) Pinned() timestamp.Timestamp {
 	return a.view.at
 }
 
+// TookSnapshot reports whether the view has a snapshot, Pinned or not.
+func (a *Attempt) TookSnapshot() bool { return !a.view.at.IsZero() }
+
 // EndStatements notes that no statement so far will send another Batch. At READ COMMITTED the next one has its own snapshot.
 func (a *Attempt) EndStatements() { a.view.retired = a.view.retired || a.level == ReadCommitted }
 
