@@ -70,6 +70,7 @@ The function that only inserts took 3.9 to 4.2 ms while the list of locks called
 - **That a call which was given up had read.** The other parts of an `Outdated` statement then kept its old time, and the commit failed although the client had seen only new rows.
 - **That a changed file shows a rewrite.** The catalog learns of a `TRUNCATE` in code only at some later DDL, which then counted. Only tables that the DDL has locked are compared now. DDL on that very table can still count needlessly, once.
 - **That an errand records its savepoints.** A spread lock outlived `ROLLBACK TO`. The simulation could not see it, since a lock that lasts too long breaks no order.
+- **That closing a result which has been read cannot fail.** It now announces. A `DO` block dropped that error, reported success, and left its transaction failed.
 - **That the usual wait for a commit suits an announcement.** That asks the home for a later timestamp, which never ends this wait, so it asked once for each round trip.
 
 ## What the simulation checks

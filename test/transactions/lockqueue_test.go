@@ -15,3 +15,16 @@ func TestFirstLockThatWaitsForDDLRestartsNothing(t *testing.T) {
 		s.do("ROLLBACK")
 	}
 }
+
+func TestCodeFailsIfItsLockCannotBeHadOnAnotherShard(t *testing.T) {
+	s := setUp(t, withTurns).withSale().withRelations()
+	const body = "'BEGIN LOCK @t_copied; END'"
+	s.do("CREATE PROCEDURE @t_take() LANGUAGE plpgsql AS " + body + "; CREATE FUNCTION @t_get() RETURNS void LANGUAGE plpgsql AS " + body)
+	s.another(1).do("BEGIN; UPDATE @t SET n = (SELECT count(*) FROM @t_copied) WHERE id = @1")
+	s.do("BEGIN; SET LOCAL lock_timeout = '300ms'; UPDATE @t SET n = 5 WHERE id = @2; SAVEPOINT a")
+	for _, call := range []string{"DO " + body, "CALL @t_take()", "SELECT @t_get()"} {
+		s.want(call, "", "55P03")
+		s.do("ROLLBACK TO a")
+	}
+	s.want("COMMIT;"+values, "0 0 5", "")
+}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -104,10 +105,9 @@ func (c *change) runPlain(u catalog.Usage) error {
 	if err != nil {
 		return err
 	}
-	defer run.Close()
 	r, err := read(run, 0)
 	c.messages, c.tag = r.messages, r.tag
-	return err
+	return cmp.Or(err, run.Close())
 }
 
 // runSelect runs the SELECTs that are DDL: SELECT INTO, and calls of a distribution function.

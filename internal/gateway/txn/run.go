@@ -217,8 +217,8 @@ func (r *Run) Buffer() error {
 	return r.err
 }
 
-// Close discards what is unread. Statements that may write run to their end first, and their
-// error is returned. It may be called again, and after the transaction has ended.
+// Close discards what is unread. Statements that may write run to their end first, and their code's locks
+// are announced. Either can fail. It may be called again, and after the transaction has ended.
 func (r *Run) Close() (err error) {
 	if r.err == nil && !r.allRead() {
 		err = r.cutShort()
