@@ -1,10 +1,13 @@
 package postgres
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
@@ -204,5 +207,43 @@ func TestRecordThatIsBeingReplayedGivesNoBound(t *testing.T) {
 	b.search.tracker.Consistent()
 	if err := b.search.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, before); err != nil {
 		t.Error(err)
+	}
+}
+
+// A reader drives the logs' pages out of their few buffers, while transactions of every kind begin and end on them.
+func TestTransactionsInFlightRaiseNoAlarm(t *testing.T) {
+	o := smallOptions(t)
+	o.SharedBuffers = "2MB"
+	a := primaryWith(t, o)
+	const children = "DO $$BEGIN FOR i IN 1..%d LOOP BEGIN INSERT INTO %s VALUES (i); EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$;"
+	const pause = "SELECT pg_sleep(random() / 5);"
+	a.sql("CREATE TABLE t (v int); CREATE TABLE many (v int); CREATE TABLE cut (v int); CREATE TABLE shared AS SELECT 1 v")
+	must(query(a.ctx, a.session(), "BEGIN;"+fmt.Sprintf(children, 200000, "many")))
+	few := "BEGIN; INSERT INTO t VALUES (0); SELECT FROM shared FOR SHARE;" + fmt.Sprintf(children, 3, "t") + pause
+	reading, done := context.WithCancel(a.ctx)
+	var writers sync.WaitGroup
+	for _, steps := range [][]string{
+		{"BEGIN;" + fmt.Sprintf(children, 3000, "t") + "ROLLBACK"}, // the latest page never leaves
+		{few + "COMMIT"}, {few + "ROLLBACK"}, {few + "SET LOCAL synchronous_commit = off; COMMIT"},
+		{few + "PREPARE TRANSACTION 'p'", pause, "COMMIT PREPARED 'p'"},
+		{few + "SAVEPOINT s; INSERT INTO t VALUES (0);" + pause + "ROLLBACK TO s;" + pause + "COMMIT"},
+		{"INSERT INTO cut SELECT generate_series(1, 1000); DELETE FROM cut", "VACUUM ANALYZE cut", pause},
+	} {
+		session := a.session()
+		writers.Go(func() {
+			for i := 0; reading.Err() == nil; i++ {
+				if _, err := query(a.ctx, session, steps[i%len(steps)]); err != nil {
+					t.Error(err)
+					done()
+				}
+			}
+		})
+	}
+	for i, reader := 0, a.session(); i < 40 && reading.Err() == nil; i++ {
+		_, _ = query(a.ctx, reader, "SELECT count(*) FROM many") // an alarm ends the writers too
+	}
+	done()
+	if writers.Wait(); a.Damage() != nil {
+		t.Error(a.Damage())
 	}
 }
