@@ -17,6 +17,8 @@ PostgreSQL reads a page only if it does not hold it, so it has written every cha
 
 For the logs we first thought of hashes. But the guard sees no writes, and a page's content at its write depends on timing that the WAL does not show. Next we thought of a count of commits for each page. A count cannot take a record twice, as each restart does, nor be joined with what the scrub finds. Bits can.
 
+Bits alone missed a flipped bit that turned a crashed transaction into a commit, or a multixact's update into a lock. A page of the commit log may now hold no *other* commits, once the WAL has begun it or the scrub has read it. For multixacts the scrub keeps a checksum of each page's finished entries. Taking that from the WAL would cost 9 bytes for each member.
+
 Not every page takes its record's position. We read each resource manager in 15 and 18.
 
 | Exception | So |
@@ -83,7 +85,7 @@ The node learns of a change from the WAL, or by seeing it on the disk. If neithe
 
 - **A sequence's last 32 values.** PostgreSQL logs a sequence once in 32 draws, and the page keeps its position in between. A page that goes back within those gives values again.
 - **A page whose record is not flushed**, if its file is cut just then; and a page that a build has written and not logged yet.
-- **Damage from before a page had a bound.** The scrub takes what it first sees for the truth.
+- **Damage from before a page had a bound**, or a multixact its checksum. The scrub takes what it first sees for the truth.
 - **Changed bytes without checksums**, in a cluster from 0.1.0. Whole pages are judged as elsewhere, and a zeroed half is noticed if a line pointer leads there. Turning checksums on member by member is unsafe, since `pg_rewind` would mix pages with and without them.
 
 Trapping writes would close the first two, at 12 to 27 µs for each.

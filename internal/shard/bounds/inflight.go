@@ -18,12 +18,14 @@ type inFlight struct {
 	// writing has the transactions and subtransactions that have changed rows and not ended. Their
 	// records do not say which of the two they are, so NoteParents sorts them into parents and children.
 	writing, parents, children wal.Xids
+	// foreseen transactions have commits that are still to be noted.
+	foreseen wal.Xids
 }
 
 func newInFlight() inFlight {
 	return inFlight{
 		ending: wal.Xids{}, endingChildren: wal.Xids{}, writing: wal.Xids{}, parents: wal.Xids{}, children: wal.Xids{},
-		creating: map[uint32]multiXact{}, building: map[uint32]map[File]int{},
+		foreseen: wal.Xids{}, creating: map[uint32]multiXact{}, building: map[uint32]map[File]int{},
 	}
 }
 

@@ -8,10 +8,13 @@ import (
 
 // The commit log, the multixacts' two and that of subtransactions' parents have neither checksums nor positions. But an entry
 // there is set once, so a zeroed or outdated page lacks one. A log's table has, for each page, a word with the end
-// of the last record that concerned it, and then a bit for each entry that must be set.
+// of the last record that concerned it, its seal, and then a bit for each entry that must be set.
+
+// pageWords come before a page's bits.
+const pageWords = 2
 
 // stride returns how many words a page takes.
-func (k kind) stride() int { return 1 + int(k.entries()+63)/64 }
+func (k kind) stride() int { return pageWords + int(k.entries()+63)/64 }
 
 // locate returns the file of a log's page, and the index of the page's first word.
 func (k kind) locate(page uint32) (_ File, first int) {
@@ -42,13 +45,16 @@ func (s *Set) require(k kind, entry uint32, r *wal.Record) {
 	file, first := k.locate(entry / k.entries())
 	t, bit := s.table(file), int(entry%k.entries())
 	s.put(t, first, max(t.word(first), uint64(r.End)))
-	s.put(t, first+1+bit/64, t.word(first+1+bit/64)|1<<(bit%64))
+	s.put(t, first+pageWords+bit/64, t.word(first+pageWords+bit/64)|1<<(bit%64))
 }
 
 func (s *Set) waive(k kind, entry uint32) {
 	file, first := k.locate(entry / k.entries())
 	if t, bit := s.tables[file], int(entry%k.entries()); t != nil {
-		s.put(t, first+1+bit/64, t.word(first+1+bit/64)&^(1<<(bit%64)))
+		s.put(t, first+pageWords+bit/64, t.word(first+pageWords+bit/64)&^(1<<(bit%64)))
+		if k != commitLog && bit < sealedEntries(t.word(first+1)) {
+			s.put(t, first+1, 0)
+		}
 	}
 }
 
@@ -63,6 +69,7 @@ func (s *Set) noteEntries(r *wal.Record, replayed bool) {
 	} else if r.Commits() {
 		e := r.Ending(s.Version)
 		e.EachXid(func(xid uint32) { require(commitLog, xid) })
+		e.EachXid(s.foreseen.Remove)
 		if !replayed {
 			s.ending.Add(e.Xid)
 			e.EachChild(s.endingChildren.Add)
@@ -99,7 +106,10 @@ func (s *Set) foreseeEntries(r *wal.Record) {
 	if m, ok := createdBy(r); ok {
 		m.eachEntry(s.waive)
 	} else if r.Commits() {
-		r.Ending(s.Version).EachXid(func(xid uint32) { s.waive(commitLog, xid) })
+		r.Ending(s.Version).EachXid(func(xid uint32) {
+			s.waive(commitLog, xid)
+			s.foreseen.Add(xid)
+		})
 	}
 }
 
@@ -122,7 +132,10 @@ func (s *Set) noteZeroing(r *wal.Record) {
 		page = uint32(order.Uint64(r.Data))
 	}
 	s.zero(k, page, r.End)
-	if k == commitLog { // the parents' pages begin without a record
+	if k == commitLog {
+		file, first := k.locate(page)
+		s.put(s.table(file), first+1, hasAllCommits)
+		// The parents' pages begin without a record.
 		parentPages := commitLog.entries() / parentLog.entries()
 		for i := range parentPages {
 			s.zero(parentLog, page*parentPages+i, r.End)
@@ -185,10 +198,13 @@ func (s *Set) lastChange(f File, page int) wal.LSN {
 }
 
 func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss *Loss) {
-	t, first, changed := s.tables[f], page*f.kind.stride()+1, s.lastChange(f, page)
+	t, first, changed := s.tables[f], page*f.kind.stride()+pageWords, s.lastChange(f, page)
+	if !s.fitsSeal(f, page, content) {
+		return &Loss{File: f, Page: page, RestsOn: changed, how: "has a wrong entry"}
+	}
 	// A checkpoint waits for the commits that were logged before it.
 	mayBeEnding := f.kind == commitLog && changed > redo
-	for word := range f.kind.stride() - 1 {
+	for word := range f.kind.stride() - pageWords {
 		required := t.word(first + word)
 		missing := required
 		if xids := f.entry(page, word, 1) / 64; f.kind == parentLog {
@@ -215,8 +231,8 @@ func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss
 // learnEntries leaves out those that were given out after the checkpoint, since a promotion clears them with no record.
 func (s *Set) learnEntries(f File, page int, content []byte, c Checkpoint) {
 	next := [...]uint32{commitLog: c.NextXid, multiOffsets: c.NextMultiXact, multiMembers: c.NextMember}[f.kind]
-	t, first := s.table(f), page*f.kind.stride()+1
-	for word := range f.kind.stride() - 1 {
+	t, first := s.table(f), page*f.kind.stride()+pageWords
+	for word := range f.kind.stride() - pageWords {
 		known := t.word(first + word)
 		for found := f.kind.present(content, word) &^ known; found != 0; found &= found - 1 {
 			if int32(f.entry(page, word, found)-next) < 0 {
@@ -225,4 +241,5 @@ func (s *Set) learnEntries(f File, page int, content []byte, c Checkpoint) {
 		}
 		s.put(t, first+word, known)
 	}
+	s.seal(f, page, content, next)
 }

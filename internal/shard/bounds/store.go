@@ -28,7 +28,7 @@ const (
 
 const (
 	// firstSum stands for the format. A journal of another fails its first checksum.
-	firstSum = 0x534c4201
+	firstSum = 0x534c4202
 	// frameHeader is a frame's length, whether it has a mark, and the checksum.
 	frameHeader = 9
 	// frameChunks keep a frame to about 300 kB, and so its making to under a millisecond.

@@ -30,7 +30,8 @@ var (
 	// failedRecovery matches the errors with no such code that a server dies of because of its files.
 	failedRecovery = regexp.MustCompile(`^startup: |control file|not a valid data directory|incompatible with server`)
 	// beyondEnd matches a read behind a file's end. Through faults of PostgreSQL's, an index can lead there on every member alike.
-	beyondEnd = regexp.MustCompile(`could not read blocks? \d+(?:\.\.\d+)? in file "([^"]+)": read only 0 of`)
+	// Nothing leads behind a map's end but a cut, so those are left out.
+	beyondEnd = regexp.MustCompile(`could not read blocks? \d+(?:\.\.\d+)? in file "([^"]*\d)": read only 0 of`)
 	// hardship matches those among them that lie in the machine or the settings.
 	hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Read-only|insufficient parameter|postmaster exit`)
 )

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/guard"
@@ -380,4 +383,52 @@ func TestClearedBitsOfAMapOutlastARestart(t *testing.T) {
 	a.promote(3)
 	row, err := query(a.ctx, a.session(), "VACUUM t")
 	a.expectStopped(file, row, err)
+}
+
+func TestFlippedBitInALogStopsTheNextRead(t *testing.T) {
+	for _, log := range []string{commitDir, offsetsDir, membersDir} {
+		t.Run(log, func(t *testing.T) {
+			t.Parallel()
+			a, file := primaryWith(t, smallOptions(t)), dataDir+"/"+log+"/0000"
+			a.sql("CREATE TABLE t AS SELECT 1 v")
+			a.sql("BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; UPDATE t SET v = 2; COMMIT")
+			crashed := must(strconv.Atoi(must(query(a.ctx, a.session(), "BEGIN; INSERT INTO t VALUES (3) RETURNING xmin"))[0]))
+			a.sql(flushLog)
+			a.promote(3)
+			check(a.CheckUp(a.ctx))
+			a.checkpoint()
+			a.checkpoint() // since saving the first's measurement commits
+			check(errors.Join(a.Vouch(a.ctx), a.search.tracker.Save()))
+			a = a.restartNode()
+			content := must(a.root.ReadFile(file))
+			bit := map[string]int{commitDir: crashed * 2, offsetsDir: 4*8 + 1, membersDir: 2*8 + 2}[log]
+			content[bit/8] ^= 1 << (bit % 8)
+			a.overwrite(file, 0, content)
+			at, err := a.Fence(a.ctx)
+			if err == nil {
+				_, err = a.Promote(a.ctx, at, 4) // which reads each log's last page
+			}
+			if err == nil || !a.Condemned() {
+				t.Errorf("it has started, with %v", err)
+			}
+		})
+	}
+}
+
+// A backend remembers a map's length, and would fail for as long as it lasts.
+func TestMapThatIsCutUnderABackendIsDamage(t *testing.T) {
+	for _, fork := range []string{"_fsm", visibilityMap} {
+		a := primaryWith(t, smallOptions(t))
+		a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+		a.sql("VACUUM t")
+		const write = "INSERT INTO t SELECT generate_series(-300, -1); DELETE FROM t WHERE v = "
+		session := a.session()
+		must(query(a.ctx, session, write+"1"))
+		a.evict()
+		a.cut(a.fileOf("t")+fork, 0)
+		_, err := query(a.ctx, session, write+"2000")
+		if e, _ := errors.AsType[*pgconn.PgError](err); e == nil || !IsDamage(e.Code, e.File, e.Message) {
+			t.Errorf("%s gave %v", fork, err)
+		}
+	}
 }
