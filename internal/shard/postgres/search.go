@@ -240,9 +240,12 @@ func (t *search) KeepWAL(ctx context.Context, from wal.LSN) error {
 	return err
 }
 
-// reserveWAL makes the slot before a standby gets any WAL, whose restartpoints could remove what the node
-// has not read. A login may hang, and a new primary may be waiting, so after a moment that is left to Run.
+// reserveWAL makes the slot before a member gets or writes any WAL, since checkpoints could remove what the node
+// has not read. A login may hang, and an election may be waiting, so after a moment that is left to Run.
 func (t *search) reserveWAL(ctx context.Context) {
+	if t.server.exists(slotDir + "/" + trackerSlot) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, alarm.Period)
 	defer cancel()
 	_ = t.KeepWAL(ctx, 0)

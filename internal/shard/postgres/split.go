@@ -22,6 +22,7 @@ func ChildSlot(index int, term uint64) Slot { return Slot{Member: firstChildSlot
 // go on. PostgreSQL stays attached until the next Fence.
 func (s *Server) Trail(ctx context.Context, upstream Upstream, attached func()) error {
 	p := s.running.Load()
+	p.reserveWAL(ctx)
 	if err := s.reload(ctx, p, s.streaming(upstream, "split")); err != nil {
 		return err
 	}

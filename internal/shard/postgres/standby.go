@@ -200,10 +200,11 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	return p, nil
 }
 
+const slotDir = dataDir + "/pg_replslot"
+
 // dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.
 // The tracker's stays, since a long replay may pass a restartpoint before it can be followed.
 func (s *Server) dropSlotFiles() error {
-	const slotDir = dataDir + "/pg_replslot"
 	entries, err := s.list(slotDir)
 	for _, entry := range entries {
 		if entry.Name() != trackerSlot {

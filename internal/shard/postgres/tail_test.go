@@ -39,3 +39,15 @@ func TestStandbyKeepsItsWALBeforeItStreams(t *testing.T) {
 	check(b.follow(a, 2))
 	b.expect("SELECT count(restart_lsn) FROM pg_replication_slots", "1")
 }
+
+func TestPrimaryKeepsItsWALBeforeItWrites(t *testing.T) {
+	a := open(t, 0, unguarded(t))
+	check(a.Init(a.ctx))
+	at := a.fence()
+	check(poll(a.ctx, func() (bool, error) {
+		return a.sql("SELECT count(*) FROM pg_replication_slots WHERE NOT active") == "1", nil
+	}))
+	a.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+	must(a.Promote(a.ctx, at, 2))
+	a.expect("SELECT count(restart_lsn) FROM pg_replication_slots", "1")
+}
