@@ -48,6 +48,8 @@ Now the shard lists the backend's locks after such a statement, if its transacti
 
 A snapshot is imported before PostgreSQL waits for the table. On one shard the node runs the read again. Across shards it answers `Outdated`, and the statement takes the path of a stale schema. Either is done at most twice, since a queue of lockers would pass the read each time. If another part of the statement has given rows, the call is sent again with its old snapshot, so that no export ends in 40001.
 
+A later write of the same batch does not wait for such a read. If it has failed meanwhile, its error may be one that the locker has since removed, so the transaction restarts.
+
 ## Costs
 
 Medians of 400 in ms, from one client, on 4 shards of 1 with 4 cores. Each build ran three times, alternately, on a machine with a load of about 85 on 32 cores, so these are rough.

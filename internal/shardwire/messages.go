@@ -118,7 +118,7 @@ type Done struct {
 	Missed bool
 	// Recent says that a statement under Late may have seen a commit later than View.Sure.
 	Recent bool
-	// MetHolder stands in for Floor where a Joint Request has no snapshot. An insert may have waited for a commit after its Clock.
+	// MetHolder stands in for Floor in a Joint Request. A read, or an insert with no snapshot, may have waited for a commit after its Clock.
 	MetHolder bool
 	// Short says that the branch keeps a backend, and that the shard has few left.
 	Short bool

@@ -28,3 +28,17 @@ func TestCodeFailsIfItsLockCannotBeHadOnAnotherShard(t *testing.T) {
 	}
 	s.want("COMMIT;"+values, "0 0 5", "")
 }
+
+// On one PostgreSQL the insert would run only after the read, when the key is free.
+func TestErrorDoesNotOvertakeAReadThatWaitsForALock(t *testing.T) {
+	s := setUp(t, withTurns).withSale()
+	seller := s.another(1)
+	const batch = "TABLE @t_plain; INSERT INTO @t VALUES (@1, 1)"
+	s.want(batch, "", "23505") // or the lock would already stop its description
+	seller.do("BEGIN; LOCK @t_plain")
+	s.do("BEGIN; SELECT FROM @t_sales")
+	answered := start(func() { s.wantOrRestart(batch, "") })
+	s.another(0).awaitBlocked()
+	seller.do("DELETE FROM @t WHERE id = @1; COMMIT")
+	answered()
+}
