@@ -18,7 +18,7 @@ Without its foreign keys and triggers, that schema now places eleven. The twelft
 
 Notes go into a table, so savepoints and exception blocks undo them. The gateway takes them with an ordinary statement, so neither the wire nor the shard's core knows of keys. The attempt has one new flag, `Followed`. `More` would have put a one-shard autocommit statement at `REPEATABLE READ`.
 
-A transaction cannot clean up its own dead rows, so with notes keyed by xid alone each statement would read all earlier ones. They are keyed by round as well. Four runs of 3,000 inserts in one transaction took 7.4, 6.1, 6.6 and 7.3 s.
+A transaction cannot clean up its own dead rows, so with notes keyed by xid alone each statement would read all earlier ones. They are keyed by round as well. That was a count at first, which a savepoint rolled back, so that a repeated bulk write was quadratic. It now comes from the clock, and only its cost depends on that. Four runs of 3,000 inserts in one transaction took 7.4, 6.1, 6.6 and 7.3 s.
 
 ### What an entry is
 
@@ -60,7 +60,9 @@ After a split, a half's index still has the other half's rows. A value that is f
 - **Unique no longer implies the shard key.** A write in two steps found its rows again by primary key, and so changed a stray too. It now matches the shard key as well. `GROUP BY` such a key was not known to keep groups on one shard.
 - **Hidden tables in a closed schema** broke the usual query for sizes over `pg_tables`, in every cluster. Only functions are there now.
 - **Entries counted as locks of the user's table.** Any `DELETE ... WHERE id = 2` then seemed to free them all, and restarted unrelated inserts.
-- **Event triggers** ran for each hidden command. Without them, truncating 300 partitions fell from 94 s to 43 s, against 2 s with no global key, on an overloaded machine. The rest is not explained.
+- **Event triggers** ran for each hidden command. Without them, truncating 300 partitions fell from 94 s to 43 s, against 2 s with no global key, on an overloaded machine. The rest of that cost of a build is not explained. `TRUNCATE` now only empties the entries.
+- **All keys were claimed at once.** Two inserts with the same values in two keys deadlocked in 39 of 500 races. Each key now takes its own round trip.
+- **A build made its DDL concern every table**, and restarted transactions that never used this one.
 
 ## Figures
 

@@ -35,6 +35,7 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	s.Want("t", "SELECT sum(pg_total_relation_size(schemaname || '.' || tablename)) > 0 FROM pg_tables") // as tools ask
 	for _, call := range []string{
 		"pg_sluice.note('', 1, '', '', '')", "sluice.take_key_notes(false, '')", "sluice.claim_keys('', '{}', '{}', '')", "sluice.release_keys('', '{}', '')",
+		"sluice.empty_keys('{}', '')",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '', '', '')", "sluice.note_rows('members', '', '', '')", "sluice.allow_for_strays()",
 	} {
 		s.superuser(0).Fails("42501", "SET SESSION AUTHORIZATION sluice; SELECT "+call)

@@ -180,3 +180,64 @@ func TestEachFetchOfAWritingFunctionIsChecked(t *testing.T) {
 	s.Want("123x", "SELECT string_agg(email, '' ORDER BY email) FROM members")
 	s.audit()
 }
+
+func TestNotesThatWereUndoneAreNotReadAgain(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 1})
+	const insert = "INSERT INTO public.members SELECT g, NULL, g FROM generate_series(1, 10000) g"
+	const pages = "SELECT pg_stat_get_xact_blocks_fetched(indexrelid) FROM pg_index WHERE indrelid = 'sluice.key_notes'::regclass"
+	shard := s.superuser(0)
+	shard.RunEach("BEGIN", "SAVEPOINT s", insert, "ROLLBACK TO s")
+	first := shard.Int(pages)
+	shard.RunEach(insert)
+	if second := shard.Int(pages) - first; second > 2*first {
+		t.Errorf("the same insert read %d pages of notes, and then %d", first, second)
+	}
+}
+
+// Two writers of the same values could otherwise get one each, and deadlock.
+func TestKeysAreClaimedInOrder(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	other := s.cluster.Session(t, 1)
+	for i := range 5 {
+		s.RunEach("BEGIN", fmt.Sprintf("INSERT INTO members VALUES (%d, NULL, %d)", s.clubOn(1), i))
+		id, wait := other.ID(), other.Start("INSERT INTO members VALUES (%d, 'm%d', %[2]d)", s.clubOn(2), i)
+		s.AwaitBlocked(id)
+		s.RunEach("SET LOCAL lock_timeout = '20ms'", fmt.Sprintf("INSERT INTO members VALUES (%d, 'm%d', -1 - %[2]d)", s.clubOn(1), i), "COMMIT")
+		_, err := wait()
+		testcluster.WantError(t, err, "23505")
+	}
+}
+
+func TestGroupsByAKeyThatIsNotValidYetSpanShards(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	s.RunEach("CREATE TABLE p (id int NOT NULL, k int) PARTITION BY LIST (id)", "CREATE TABLE rest PARTITION OF p DEFAULT",
+		"SELECT create_distributed_table('p', 'k')", "INSERT INTO p SELECT 1, generate_series(1, 9)", "ALTER TABLE ONLY p ADD PRIMARY KEY (id)")
+	s.Want("1|9", "SELECT id, count(*) FROM p GROUP BY id")
+}
+
+func TestDDLOnAKeyHoldsUpNoOtherTable(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	s.RunEach("CREATE TABLE log (k int)", "SELECT create_distributed_table('log', 'k')")
+	other, done := s.cluster.Session(t, 1), make(chan error)
+	other.RunEach("TABLE log")
+	go func() {
+		var err error
+		for i := 0; i < 30 && err == nil; i++ {
+			_, err = s.Try("%s", []string{"TRUNCATE members", "CREATE UNIQUE INDEX v ON members (visits)", "DROP INDEX v"}[i%3])
+		}
+		done <- err
+	}()
+	for {
+		for _, sql := range []string{"BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO log VALUES (1)", "UPDATE log SET k = k", "DELETE FROM log", "COMMIT"} {
+			if _, err := other.Try("%s", sql); err != nil {
+				t.Errorf("%s: %v", sql, err)
+			}
+		}
+		select {
+		case err := <-done:
+			testcluster.Check(t, err)
+			return
+		default:
+		}
+	}
+}

@@ -13,9 +13,9 @@ CREATE VIEW sluice.key_entries AS SELECT oid FROM pg_class WHERE relnamespace = 
 CREATE FUNCTION pg_sluice.digest(value text) RETURNS uuid LANGUAGE sql STABLE
   RETURN encode(substr(sha256(convert_to(value, 'UTF8')), 1, 16), 'hex')::uuid;
 
--- Any role can set this. Notes that are hidden that way are not taken, and so stop the commit.
+-- It is NULL until a statement's first note. Any role can set it. Notes that are hidden that way are not taken, and so stop the commit.
 CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
-  SELECT coalesce(nullif(sluice.backend_setting('sluice.key_round', true), '')::bigint, 0);
+  SELECT nullif(sluice.backend_setting('sluice.key_round', true), '')::bigint;
 $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
@@ -23,10 +23,12 @@ CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key t
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
-  this_round CONSTANT bigint := pg_sluice.round();
-  first CONSTANT boolean := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round);
+  -- A count would be rolled back with a savepoint, and come again.
+  this_round CONSTANT bigint := coalesce(pg_sluice.round(), (extract(epoch FROM clock_timestamp()) * 1000000)::bigint);
+  first CONSTANT boolean := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards);
 BEGIN
   IF first THEN
+    PERFORM set_config('sluice.key_round', this_round::text, true);
     SET CONSTRAINTS sluice.keys_checked DEFERRED;
   END IF;
   INSERT INTO sluice.key_notes
@@ -95,7 +97,7 @@ BEGIN
   END LOOP;
   CLOSE rest;
   DELETE FROM sluice.key_notes WHERE xid = own AND round = this_round;
-  PERFORM set_config('sluice.key_round', (this_round + 1)::text, true);
+  PERFORM set_config('sluice.key_round', '', true);
 END $$;
 
 CREATE FUNCTION sluice.claim_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -119,7 +121,7 @@ BEGIN
   END IF;
 END $$;
 
--- The function of a key's triggers. Those for rows never come to call it. After TRUNCATE it marks the key as one to build again.
+-- The function of a key's triggers. Those for rows never come to call it. After TRUNCATE it marks the key as outdated.
 CREATE FUNCTION pg_sluice.watch() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
@@ -129,6 +131,15 @@ END $$;
 -- A table's owner can rename these, so they go by their argument.
 CREATE VIEW sluice.key_triggers AS
 SELECT tgrelid, tgname, tgenabled, encode(rtrim(tgargs, '\x00'), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
+
+CREATE FUNCTION sluice.empty_keys(ids text[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE 'TRUNCATE ' || (SELECT string_agg(pg_sluice.entries(id), ', ') FROM unnest(ids) id);
+  UPDATE pg_trigger SET tgenabled = 'A' WHERE (tgrelid, tgname) IN (SELECT tgrelid, tgname FROM sluice.key_triggers WHERE key = ANY (ids) AND tgenabled = 'D');
+  -- This makes the backend read the tables' triggers again.
+  UPDATE pg_class SET relname = relname WHERE oid IN (SELECT tgrelid FROM sluice.key_triggers WHERE key = ANY (ids));
+END $$;
 
 -- In this and the next two, the replication role spares each command the event triggers.
 CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
@@ -212,7 +223,7 @@ BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', relname, 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
       'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
       'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A'))
-    ORDER BY NOT indisprimary, relname)
+    ORDER BY indexrelid) -- as PostgreSQL checks them
   FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid, LATERAL (
     SELECT jsonb_agg(jsonb_build_object('SQL', pg_get_indexdef(indexrelid, n + 1, false), 'Label', pg_get_indexdef(indexrelid, n + 1, true),
         'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN (sluice.base_type(stored.atttypid, -1)).base::bigint END) ORDER BY n) AS parts,

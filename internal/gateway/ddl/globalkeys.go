@@ -24,23 +24,29 @@ func (c *change) keepGlobalKeys() error {
 		}
 	}
 	was, is := c.before.TableKeys(), c.after.TableKeys()
-	var gone []shardwire.Statement
+	var cleanup []shardwire.Statement
 	for _, id := range slices.Sorted(maps.Keys(was)) {
 		if _, stays := is[id]; !stays {
-			gone = append(gone, globalkey.Forget(id))
+			cleanup = append(cleanup, globalkey.Forget(id))
 		}
 	}
+	var emptied []string
 	stale := map[uint32][]catalog.TableKey{}
 	for _, id := range slices.Sorted(maps.Keys(is)) {
-		if k := is[id]; !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) {
+		switch k, old := is[id], was[id].GlobalKey; {
+		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
+			emptied = append(emptied, id)
+		case !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		}
 	}
-	if len(gone)+len(stale) == 0 {
+	if emptied != nil {
+		cleanup = append(cleanup, globalkey.Empty(emptied))
+	}
+	if len(cleanup)+len(stale) == 0 {
 		return nil
 	}
-	c.narrow = false // it may take stronger locks than the statement did
-	if err := c.do(c.all(), gone...); err != nil {
+	if err := c.do(c.all(), cleanup...); err != nil {
 		return err
 	}
 	for _, table := range slices.Sorted(maps.Keys(stale)) {
@@ -121,6 +127,7 @@ func (c *change) seeAllRows(r *catalog.Relation, shards []int) error {
 	if c.Options.Level != txn.RepeatableRead || moved || c.rewrote(r) {
 		return nil
 	}
+	c.narrow = false // as for any repair
 	if err := c.do(c.all(), privileged("begin_change", string(single), "")); err != nil {
 		return err
 	}

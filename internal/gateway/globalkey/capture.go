@@ -17,6 +17,9 @@ import (
 // Forget returns the statement that takes a key's triggers and entries off a shard.
 func Forget(id string) shardwire.Statement { return catalog.Privileged("forget_key", id) }
 
+// Empty returns the statement that follows TRUNCATE of these keys' tables.
+func Empty(ids []string) shardwire.Statement { return catalog.Privileged("empty_keys", arrayOf(ids)) }
+
 // Watch returns the statement that starts a key anew on a shard, with no entries, and has all later writes noted.
 // Its result is the size of the table there.
 func Watch(k catalog.TableKey) (shardwire.Statement, error) {

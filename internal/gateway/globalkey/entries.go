@@ -1,6 +1,7 @@
 package globalkey
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -21,12 +22,23 @@ type change struct {
 	claims bool
 }
 
+// compare puts releases first, and a table's keys in their order.
+func (c change) compare(other change) int {
+	place := func(c change) []int {
+		if !c.claims {
+			return nil
+		}
+		return []int{int(c.key.Table.OID), slices.IndexFunc(c.key.Table.GlobalKeys, func(k catalog.GlobalKey) bool { return k.ID == c.key.ID })}
+	}
+	return slices.Compare(place(c), place(other))
+}
+
 type entries struct {
 	digests, owners []string
 	keys            shardwire.Keys
 }
 
-// write changes the entries of some notes, of which those that claim come last.
+// write changes the entries of some notes.
 func (c *Checker) write(notes []note) error {
 	var changes []change
 	byChange := map[change]*entries{}
@@ -44,15 +56,18 @@ func (c *Checker) write(notes []note) error {
 		e.digests, e.owners = append(e.digests, n.digest), append(e.owners, n.owner)
 		e.keys.Add(shardwire.Keys{Hashes: []uint64{hash}})
 	}
-	if changes == nil {
-		return nil
-	}
-	parts := make([]txn.Statement, len(changes))
+	slices.SortStableFunc(changes, change.compare)
+	var parts []txn.Statement
 	for i, to := range changes {
-		parts[i] = c.part(to, byChange[to])
-	}
-	if _, err := c.Run(parts); err != nil {
-		return c.explain(err, notes)
+		parts = append(parts, c.part(to, byChange[to]))
+		// One key is claimed after another, or two writers of the same values could each get one, and deadlock.
+		if i+1 < len(changes) && (!to.claims || changes[i+1].key == to.key) {
+			continue
+		}
+		if _, err := c.Run(parts); err != nil {
+			return c.explain(err, notes)
+		}
+		parts = nil
 	}
 	return nil
 }

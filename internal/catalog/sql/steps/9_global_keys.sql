@@ -7,7 +7,7 @@ SET LOCAL allow_system_table_mods = off;
 -- The values that a running statement has put into global keys, or taken out. No row of it is ever committed.
 CREATE TABLE sluice.key_notes (
   xid xid8 NOT NULL,
-  -- How often the transaction's notes had been taken before. It spares a long transaction its own dead rows.
+  -- Tells the statement's notes from the transaction's earlier ones. That spares a long transaction its own dead rows.
   round bigint NOT NULL,
   -- Whether this note has the commit look for the others of its round.
   guards boolean NOT NULL,
@@ -21,4 +21,4 @@ CREATE TABLE sluice.key_notes (
   -- The value as an error may show it.
   shown text
 ) WITH (autovacuum_analyze_threshold = 2000000000);
-CREATE INDEX ON sluice.key_notes (xid, round);
+CREATE INDEX ON sluice.key_notes (xid, round, guards);

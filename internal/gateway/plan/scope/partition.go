@@ -158,7 +158,7 @@ func (q *Query) SeparatesGroups(chosen func(*Column) bool) bool {
 	// A primary key decides the shard key, although it may leave that out. It does not hold for a table's heirs.
 	decidesKey := func(table *Source) bool {
 		r := table.Relation
-		return r != nil && r.GlobalKeys != nil && (r.Partitioned || !r.HasHeirs()) && q.GroupsByKeyOf(table) && chosen(table.Key())
+		return r != nil && r.GlobalKeys != nil && r.Unique[0].Exact && (r.Partitioned || !r.HasHeirs()) && q.GroupsByKeyOf(table) && chosen(table.Key())
 	}
 	if q.Aggregated() && !among(q.grouping) && !slices.ContainsFunc(q.Sources, decidesKey) || q.GroupingSets && q.Windows != nil {
 		return false
