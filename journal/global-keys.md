@@ -80,6 +80,12 @@ Four unreplicated shards and one client shared four cores of an overloaded machi
 
 The aim for an insert is twice the cost, and it is four times. In likely order of gain: send `take_key_notes` in the write's own batch; let the commit travel with the entries; give each key prepared statements in place of `EXECUTE`; and make `note` cheaper, which sets four settings and probes the index for each row.
 
+## Known gaps
+
+- At `REPEATABLE READ` a new key rewrites its table, to see rows that the snapshot lacks. PostgreSQL refuses that if the table is the type of another's column. Autocommit works.
+- `GROUP BY` a global primary key is refused if its table has a `json` column and is gathered for a join, since all its columns are then grouped by.
+- Building or dropping keys is slow with many partitions. For 300 empty ones on an overloaded machine, placing took 23 s, and `DROP` 14 s against 0.5 s. Profile `watch_key` and `forget_key` first: each key is a statement of its own.
+
 ## What comes next
 
 1. **Lookups.** A first step reads the entry's owner, and a dispatch like `Narrow` goes to that shard. The entry's read needs a snapshot, with the table's bit and the digest's hash as its `Access`. Writes by such a key gain most: today they claim all keys on all shards.
