@@ -54,7 +54,7 @@ func findSuite(ctx context.Context, name string) (*suite, error) {
 			return nil, err
 		}
 		s.packages, s.env = []string{"./internal/shard/postgres", "./test/verify"}, []string{"SLUICE_PG_BIN=" + bin}
-		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|NextRead$|ContradictsTheWAL|RaisesNoAlarm|PromisesHoldWhileNodesFail`)
+		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|OneLostWrite|FlippedBitInALog|LossOfPowerOnAll|PromisesHoldWhileNodesFail`)
 	default:
 		return nil, errNoSuchSuite
 	}

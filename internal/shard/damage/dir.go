@@ -33,8 +33,19 @@ func (d Dir) open(name string) (*os.File, error) { return d.Root.Open(d.path(nam
 
 func (d Dir) read(name string) ([]byte, error) { return d.Root.ReadFile(d.path(name)) }
 
+// WithDescriptor lends that of File, which may be closed at any time.
+func (d Dir) WithDescriptor(use func(fd int) error) (err error) {
+	conn, failure := d.File.SyscallConn()
+	if failure == nil {
+		failure = conn.Control(func(fd uintptr) { err = use(int(fd)) })
+	}
+	return cmp.Or(failure, err)
+}
+
 func (d Dir) stat(name string) (stat unix.Statx_t, err error) {
-	err = unix.Statx(int(d.File.Fd()), d.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME, &stat)
+	err = d.WithDescriptor(func(fd int) error {
+		return unix.Statx(fd, d.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME, &stat)
+	})
 	return stat, err
 }
 

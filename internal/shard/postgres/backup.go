@@ -93,7 +93,7 @@ func (s *Server) Revive(ctx context.Context, history wal.History, end wal.LSN) e
 			return err
 		}
 	}
-	if err := unix.Syncfs(int(s.dir.Fd())); err != nil {
+	if err := s.data().WithDescriptor(unix.Syncfs); err != nil {
 		return err
 	}
 	at, err := s.Fence(ctx)

@@ -252,7 +252,7 @@ func (s *Server) Full() bool {
 // FreeBytes returns the room on the disk.
 func (s *Server) FreeBytes() (uint64, error) {
 	var disk unix.Statfs_t
-	err := unix.Fstatfs(int(s.dir.Fd()), &disk)
+	err := s.data().WithDescriptor(func(fd int) error { return unix.Fstatfs(fd, &disk) })
 	return disk.Bavail * uint64(disk.Bsize), err
 }
 
@@ -260,8 +260,12 @@ func (s *Server) FreeBytes() (uint64, error) {
 func (s *Server) Removed() bool { return !s.exists(runDir) }
 
 // Dial reaches PostgreSQL's local socket, where any role logs in without a password.
-func (s *Server) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s/.s.PGSQL.%s", s.dir.Fd(), runDir, s.port))
+func (s *Server) Dial(ctx context.Context) (conn net.Conn, err error) {
+	err = s.data().WithDescriptor(func(fd int) (err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s/.s.PGSQL.%s", fd, runDir, s.port))
+		return err
+	})
+	return conn, err
 }
 
 // SocketDSN is how another process logs in as the superuser of a Server with the given Dir and Listen.
