@@ -73,7 +73,7 @@ A copy or a rewind drops its own bounds, and fetches its source's journal once t
 | Saving | 17 bytes for each page that has changed |
 | A new journal | 95 MB, in 0.7 s, in frames between which reads go on |
 | A start | 0.6 s, and one more reading of the WAL since the checkpoint |
-| A check | a few µs (`go test ./internal/shard/postgres -run none -bench JudgeRead`), nearly all of it the look for more WAL |
+| A check | 5 to 6 µs on a crowded machine (`go test ./internal/shard/postgres -run none -bench JudgeRead`), with its checksum and its look for more WAL |
 
 ## What stays beside it
 
