@@ -1,6 +1,6 @@
 #!/bin/bash
 # Times the main job, and the work that the page guard stops most often. It needs 14 cores, psql and jq.
-# Usage: cost.sh PROGRAM [--no-page-guard]
+# Usage: cost.sh PROGRAM [--no-page-guard]. With ONLY_MAIN_JOB set, it runs just the two closed loops.
 set -eu
 sluice=$1 flags=("${@:2}") dir=$(mktemp -d /dev/shm/cost.XXXX)
 trap '"$sluice" down --dir "$dir"; rm -rf "$dir"' EXIT
@@ -25,7 +25,7 @@ main_job() {
 }
 
 up --shards 8 --shared-buffers 512MB
-echo "data inside the buffers, at 9,000/s: $(main_job --sessions 2500 --rate 9000)"
+[[ -n ${ONLY_MAIN_JOB:-} ]] || echo "data inside the buffers, at 9,000/s: $(main_job --sessions 2500 --rate 9000)"
 echo "data inside the buffers: $(main_job --sessions 400)"
 quarter=$(($(du -sm "$dir/shard-1-a/postgres/data/base/16384" | cut -f1) / 4))MB
 down
@@ -33,6 +33,7 @@ up --shared-buffers "$quarter"
 echo "buffers of $quarter: $(main_job --sessions 400)"
 cat "$dir"/log*/shard-* | { grep -o 'WARN msg="[^"]*"' || true; } | sort | uniq -c
 down
+[[ -z ${ONLY_MAIN_JOB:-} ]] || exit 0
 rm -rf "${dir:?}"/*
 
 up --shards 1 --shared-buffers 32MB

@@ -143,13 +143,18 @@ func (p *callers) identify(c *call) (*file, error) {
 
 func (f *file) close() { _ = unix.Close(f.fd) }
 
-// readError is the disk's answer, which is for PostgreSQL to report.
-type readError struct{ unix.Errno }
+// Unreadable is the disk's answer for a file. Unlike a Damage, it may pass.
+type Unreadable struct {
+	File  string
+	Errno unix.Errno
+}
+
+func (u Unreadable) Error() string { return fmt.Sprintf("it cannot read %s: %v", u.File, u.Errno) }
 
 // ofDisk leaves an interruption as it is, to be tried again.
-func ofDisk(err error) error {
+func ofDisk(name string, err error) error {
 	if errno, ok := errors.AsType[unix.Errno](err); ok && errno != unix.EINTR && errno != unix.ENOMEM {
-		return readError{errno}
+		return Unreadable{name, errno}
 	}
 	return err
 }
@@ -159,7 +164,7 @@ func (f *file) read(buffer []byte, offset int64) ([]byte, error) {
 	for filled < len(buffer) {
 		n, err := unix.Pread(f.fd, buffer[filled:], offset+int64(filled))
 		if n <= 0 {
-			return buffer[:filled], ofDisk(err)
+			return buffer[:filled], ofDisk(f.name, err)
 		}
 		filled += n
 	}
@@ -174,5 +179,5 @@ func (f *file) size(name string) (_ int64, err error) {
 	} else if err = unix.Stat(f.dir+name, &stat); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	return stat.Size, ofDisk(err)
+	return stat.Size, ofDisk(name, err)
 }

@@ -43,11 +43,13 @@ type Config struct {
 	Covers func(file string) bool
 	// DataDir is the last element of the data directory's path.
 	DataDir string
+	// Alone means that there is no other copy to turn to, so that an Unreadable file only fails its call.
+	Alone bool
 	// AsOwner runs a function with the guarded processes' rights to files.
 	AsOwner func(func())
 	// Pulse is alarm.Pulse, which does not count the time for which this process was paused.
 	Pulse func() <-chan struct{}
-	// Fail is called once at most, with a Damage or with why the Guard cannot go on. It must end the guarded processes.
+	// Fail is called once at most, with a Damage, an Unreadable or why the Guard cannot go on. It must end the guarded processes.
 	Fail func(error)
 }
 
@@ -92,9 +94,12 @@ func (g *Guard) fail(err error) { g.failed.Do(func() { g.config.Fail(err) }) }
 
 func (g *Guard) serve() {
 	defer close(g.closed)
-	room := make(chan struct{}, maxCalls)
+	calls := make(chan call)
+	defer close(calls)
+	for range maxCalls {
+		go g.work(calls)
+	}
 	for {
-		room <- struct{}{}
 		c, err := g.listener.receive()
 		if err != nil {
 			g.fail(fmt.Errorf("receiving PostgreSQL's calls: %w", err))
@@ -103,27 +108,31 @@ func (g *Guard) serve() {
 		g.mu.Lock()
 		g.waited[c.id] = 0
 		g.mu.Unlock()
-		go func() {
-			g.answer(&c)
-			g.mu.Lock()
-			delete(g.waited, c.id)
-			g.mu.Unlock()
-			<-room
-		}()
+		calls <- c
+	}
+}
+
+// work lasts, since a new goroutine would grow its stack for each call.
+func (g *Guard) work(calls <-chan call) {
+	for c := range calls {
+		g.answer(&c)
+		g.mu.Lock()
+		delete(g.waited, c.id)
+		g.mu.Unlock()
 	}
 }
 
 func (g *Guard) answer(c *call) {
 	for {
 		result, err := g.judge(c)
-		unreadable, isUnreadable := errors.AsType[readError](err)
+		unreadable, isUnreadable := errors.AsType[Unreadable](err)
 		switch {
 		case err == nil:
 			g.listener.send(c, result)
-		case isUnreadable:
+		case isUnreadable && g.config.Alone:
 			g.listener.send(c, reply{errno: -int32(unreadable.Errno)}) // as the disk would have
 		case !g.listener.waits(c): // it has died, or will call again after a signal
-		case errors.As(err, new(Damage)), errors.Is(err, ErrRefused):
+		case isUnreadable, errors.As(err, new(Damage)), errors.Is(err, ErrRefused):
 			g.fail(err)
 		default:
 			time.Sleep(retryPause)

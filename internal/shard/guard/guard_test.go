@@ -47,6 +47,12 @@ func TestFullFileNeedsItsSuccessor(t *testing.T) {
 	s.wantDamage("the end of " + table + ".1")
 }
 
+func TestNoFailedReadReturns(t *testing.T) {
+	s := newScene(t, fullFiles{})
+	s.first.start("read", "base/1", 0, 1)
+	s.wantFailure(Unreadable{"base/1", unix.EISDIR})
+}
+
 // A base backup reads pages that are newer in the buffers, or are just being written.
 func TestCopiesAreNotJudged(t *testing.T) {
 	s := newScene(t, fullFiles{})

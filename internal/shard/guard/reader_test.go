@@ -2,6 +2,7 @@ package guard
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -160,9 +161,14 @@ func (s *scene) write(name string, page, count int, filler byte) {
 // wantDamage waits for the verdict on the first reader's call.
 func (s *scene) wantDamage(sign Damage) {
 	s.t.Helper()
+	s.wantFailure(sign)
+}
+
+func (s *scene) wantFailure(sign error) {
+	s.t.Helper()
 	select {
 	case err := <-s.failures:
-		if err != error(sign) { //nolint:errorlint // it must be the very same
+		if !errors.Is(err, sign) {
 			s.t.Fatalf("the guard failed with %#v, want %q", err, sign)
 		}
 		s.first.wantNoResult()

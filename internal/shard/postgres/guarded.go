@@ -46,7 +46,7 @@ func (s *Server) startGuarded(p *process, cmd *exec.Cmd) (err error) {
 		return cmd.Start()
 	}
 	p.guard, err = guard.Start(guard.Config{
-		Bounds: p.tracker, Covers: bounds.Covers, DataDir: dataDir, AsOwner: s.asOwner, Pulse: alarm.Pulse,
+		Bounds: p.tracker, Covers: bounds.Covers, DataDir: dataDir, Alone: !s.Replicated, AsOwner: s.asOwner, Pulse: alarm.Pulse,
 		Fail: func(err error) { s.guardFailed(p, err) },
 	})
 	if errors.Is(err, guard.ErrRefused) {
@@ -67,6 +67,8 @@ func (s *Server) guardFailed(p *process, err error) {
 	switch damage, isDamage := errors.AsType[guard.Damage](err); {
 	case isDamage:
 		slog.Warn("stopping PostgreSQL, which was about to use a damaged file", "reason", s.condemn(string(damage)))
+	case errors.As(err, new(guard.Unreadable)):
+		p.log.noteDamage(err.Error())
 	case errors.Is(err, guard.ErrRefused):
 		s.noteGuardRefusal(err) // for the next start
 	default:
@@ -82,7 +84,7 @@ func (p *process) exitReason() error {
 	switch failure := p.guardFailure.Load(); {
 	case failure == nil:
 		return p.log.exitReason()
-	case errors.As(*failure, new(guard.Damage)):
+	case errors.As(*failure, new(guard.Damage)), errors.As(*failure, new(guard.Unreadable)):
 		return fmt.Errorf("%w: %w", ErrDamaged, *failure)
 	default:
 		return fmt.Errorf("the page guard has stopped PostgreSQL: %w", *failure)
