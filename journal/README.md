@@ -22,6 +22,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
 | | [page-bounds](page-bounds.md) | What may a page be compared with as it is read, with no false alarm? |
+| | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
 | | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |

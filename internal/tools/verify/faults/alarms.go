@@ -59,6 +59,11 @@ func (j *Injector) findFalseAlarms() error {
 	return nil
 }
 
+// tellsOfOwnDamage leaves out the error of a copy, which quotes its source's.
+func tellsOfOwnDamage(line string) bool {
+	return strings.Contains(line, postgres.ErrDamaged.Error()) && !strings.Contains(line, "the source does not vouch")
+}
+
 // next reads a log to its end, and returns the first new line that tells of damage.
 func (a *alarms) next(path string) (first string, err error) {
 	file, err := os.Open(path)
@@ -80,7 +85,7 @@ func (a *alarms) next(path string) (first string, err error) {
 		} else if err != nil {
 			return "", err
 		}
-		if a.read += int64(len(line)); first == "" && strings.Contains(line, postgres.ErrDamaged.Error()) {
+		if a.read += int64(len(line)); first == "" && tellsOfOwnDamage(line) {
 			first = strings.TrimSpace(line)
 		}
 	}

@@ -1,0 +1,85 @@
+# The page guard
+
+How is a page checked before PostgreSQL uses it? [Page bounds](page-bounds.md) says what it is checked against.
+
+## The problem
+
+`INSERT INTO counted SELECT count(*) FROM cold` over a zeroed page stored a wrong count on all three members. Its WAL is that of a sound member which came to the same number, so nothing that sees only the WAL can stop it, and a faster scrub only shortens the window. The check must lie on the read path, and unmodified PostgreSQL has no hook there.
+
+## Where to stand
+
+| Way | Finding |
+| --- | --- |
+| A FUSE file system under the data | A prototype caught damage beneath the mount, for 4.5 to 13% of the servers' CPU. Damage written through the mount passed, and it needs the right to mount. |
+| Leave it to btrfs or ZFS | Right for faults of the device, and most users have neither. This became `--no-page-guard`. |
+| A seccomp filter that stops reads, writes and `lseek`, and remembers each write | The first prototype. It extended files itself, so a paused one wrote zeros over the next server's page in 20 of 150 tries. From 6 to 10% of reads beside writes got a false `EIO`. It closed no files, and forgot everything at a restart. |
+| A filter that stops only reads and `lseek`, with bounds from the WAL | Chosen. It needs no privilege. |
+
+## Decisions
+
+**It runs in the node.** The bounds are there, and a node's death or pause is a failover already. No helper program is needed either: a filter belongs to a thread, so the goroutine that starts the postmaster puts its own locked thread under it.
+
+**A read into shared memory is told by its address.** PostgreSQL then has no newer copy of the page, and nobody is writing it. A base backup reads into private memory. That holds for I/O workers too, with no list of kinds of process.
+
+**The filter lets reads into the heap pass.** Replay reads the WAL in pages of the same size, again for each flush: 979 of 1,032 such reads in a trace of the main job. A filter sees no file names, and the shared memory does not exist yet, but Linux keeps heaps in known ranges. The guard checks at the first read that the shared memory lies outside them.
+
+**`lseek` is stopped too,** although the plan was to spare it. Every scan and every extension asks for the length first, and the trace had only 0.16 such calls a statement. The guard replies with the very length that it has judged.
+
+| Instead | Why not |
+| --- | --- |
+| Measure the files before an answer leaves | A file that is cut by a page and grows by one is as long as before. Nor does the node know which files a statement has used. |
+| `inotify` | The event comes after the cut is visible, and the file may have grown by then. |
+| Tell regrowth from the WAL | Done for heaps and B-trees. The other kinds of index reuse pages with no record of it. |
+
+**A bad read never returns.** The plan was `EIO`, but `EXCEPTION WHEN OTHERS` catches that, and commits. A dead listener's `ENOSYS` is as bad, so PostgreSQL inherits the listener, and its calls then wait. The price: if node and postmaster are both killed, a backend in a read stays until the next start or `sluice down`. The first version still passed on the disk's own errors, until a model that tested it showed such a handler at work.
+
+**A verdict counts only if its caller still waits.** A signal makes a backend begin its read anew. It may have changed the page by the time that the first check ends.
+
+**No file stays open.** Each check opens the caller's own file through `/proc`. That is about an eighth of its work, and there is no cache to go stale.
+
+## Cost
+
+The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and not shown where it fits.
+
+[cost.sh](page-guard/cost.sh) ran with the guard off and on in turn, on an idle virtual machine of 32 AMD EPYC cores, with PostgreSQL 15. Servers had 10 cores, and the files were in memory, so no disk's delay hides anything. Both sides keep the bounds, whose own cost is therefore left out. The guard still started a goroutine for each call then.
+
+| Main job, 8 shards of 3, scale 0.03 | Off | On | Medians |
+| --- | --- | --- | --- |
+| Data inside the buffers, CPU µs a statement at 9,000/s | 681; 663; 674 | 704; 726; 674 | +4% |
+| Data inside the buffers, closed loop, statements/s | 23,961; 26,110; 28,857 | 24,130; 21,053; 26,429 | −8%, less than the spread |
+| Data four times the buffers, closed loop | 24,965; 26,077; 26,908 | 20,494; 17,093; 20,020 | −23% |
+
+| One session, 32 MB of buffers, seconds | Off | On |
+| --- | --- | --- |
+| `COPY` of 270 MB | 2.3; 2.2; 2.2 | 8.7; 8.6; 8.2 |
+| Vacuum of that | 0.34; 0.34; 0.37 | 5.2; 5.1; 5.3 |
+| `count(*)` of that | 0.16; 0.12; 0.13 | 1.6; 1.6; 1.6 |
+| Index build | 0.88; 0.85; 0.89 | 3.1; 3.2; 3.3 |
+| 300,000 scattered inserts into that index | 2.6; 2.8; 2.6 | 31; 33; 33 |
+| Replay of those and of 100,000 updates | 0.62; 0.79; 0.81 | 1.7; 1.6; 8.7 |
+| 500 new queries over 100 partitions | 7.2; 8.0; 7.7 | 24; 27; 24 |
+| 5,000 new queries for one row | 5.5; 5.6; 5.8 | 7.7; 7.8; 7.4 |
+
+A second series, on the final code, had a time limit that cut off all its guarded runs.
+
+A stopped call took 13 µs on a crowded machine before there were any bounds, which misled us. On the idle one it takes from 45 to 110 µs, mostly to wake two sleeping processors. PostgreSQL 17 and later read up to 16 pages in a call, so their scans suffer less.
+
+| Tried | Result |
+| --- | --- |
+| Change users only where root may not trace processes, and keep a large buffer off the stack | From 17 to 13 µs. Kept. |
+| Lasting goroutines | Growing stacks was 5% of a node's profile. Kept, and not timed by itself. |
+| `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` under Go's poller | A scan took 550 ms for 340. |
+| [That flag, with a thread that waits in the kernel](variants/guard-stays-on-the-backends-core.patch), always or after 16 calls of one backend | A lone scan took 1.6 s for 3.0. But the main job made 4,255 or 5,980 statements/s for 8,305, in a single run on a disturbed host, and it needs two private functions of Go's runtime. |
+
+At four times the buffers, 5% is 17 µs a statement, and the guard takes 120. No way of waking closes that gap. It would take far fewer stopped calls, or a check within the backend. So the buffers now get a quarter of the memory, where they had 128 MB.
+
+## What it does not see
+
+- PostgreSQL reads the page again after the guard, and another program could overwrite it in between. Closing that means writing into the backend's buffers, and the guard writes nothing.
+- A file that is missing altogether fails in `open`, which is not stopped. The client's statement is retried, but a handler for all errors can catch that one.
+
+## Tests
+
+`internal/shard/guard` tests the mechanism on a stand-in for a backend, and plants eleven bugs in it. `test/damage` harms a table, each kind of index and the commit log, with and without a restart. Each of those tests fails with the guard off.
+
+`sluice verify` now fails if a sound member calls itself damaged. With 2 or 4 MB of buffers, 150 faults on PostgreSQL 15 and 225 on 18 raised no such alarm, and broke no promise. Among them were losses of power, rewinds, copies, splits, vacuums and paused or killed guards, beside an archive's base backups.
