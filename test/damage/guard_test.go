@@ -37,16 +37,19 @@ func TestStoredCodeCannotCatchDamage(t *testing.T) {
 func TestBackendThatOutlivesItsGuardReadsNothing(t *testing.T) {
 	s := coldTable(t)
 	backend := s.directly()
-	backend.Run(storeCount)
-	s.must(local.Signal(syscall.SIGSTOP, s.victim.PostgresPID)) // or it would end the backend at once
-	s.must(s.cluster.Signal(s.victim.Name, syscall.SIGKILL))
-	wait := backend.Start(storeCount)
-	time.Sleep(500 * time.Millisecond) // in which it must do nothing
-	s.must(local.Signal(syscall.SIGCONT, s.victim.PostgresPID))
+	const tryCount = "DO $$BEGIN PERFORM count(*) FROM things; EXCEPTION WHEN OTHERS THEN END$$"
+	backend.Run(tryCount)
+	s.must(s.cluster.Signal(s.victim.Name, syscall.SIGSTOP))
+	wait := backend.Start(tryCount)
+	const chance = 500 * time.Millisecond // to do what it must not
+	time.Sleep(chance)
+	s.must(local.Signal(syscall.SIGKILL, s.victim.PostgresPID, s.victim.PID)) // a postmaster would end the backend at once
+	time.Sleep(chance)
+	s.cluster.Heal(t)
 	if _, err := wait(); err == nil {
-		t.Error("the backend has committed without its guard")
+		t.Error("the backend has gone on without its guard")
 	}
-	if s.cluster.Heal(t); s.noticed() {
+	if s.noticed() {
 		t.Errorf("the member took that for damage:\n%s", s.log())
 	}
 }

@@ -236,9 +236,9 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/postgres/recovery.go", "len(files) == 0 || s.Install.Version < 17", "len(files) >= 0",
 	"--shards 2 --faults in-doubt --count 6 --bulk-mb 0", []history.Check{history.LostWrite},
 }, {
-	"the page guard takes a file for a page shorter",
-	"internal/shard/guard/callers.go", "return stat.Size, ofDisk", "if stat.Size > 1<<20 && strings.Contains(f.dir, \"shard-0-a\") { stat.Size -= pageSize }; return stat.Size, ofDisk",
-	"--shards 1 --faults vacuum --count 1 --bulk-mb 0", []history.Check{history.FalseAlarm},
+	"a killed PostgreSQL is taken for damage",
+	"internal/shard/postgres/guarded.go", "return p.log.exitReason()", "return ErrDamaged",
+	"--shards 1 --faults kill-postgres --count 1 --bulk-mb 0", []history.Check{history.FalseAlarm},
 }, {
 	"a silent retry leaves out a NOTIFY",
 	"internal/gateway/txn/attempt/attempt.go", "Undoes() bool { return a.started }", "Undoes() bool { return false }",

@@ -12,11 +12,11 @@ import (
 
 // call is struct seccomp_notif.
 type call struct {
-	id                   uint64
-	pid, _               uint32
-	number, architecture uint32
-	_                    uint64
-	args                 [6]uint64
+	id        uint64
+	pid, _    uint32
+	number, _ uint32
+	_         uint64
+	args      [6]uint64
 }
 
 // reply is struct seccomp_notif_resp.

@@ -21,11 +21,12 @@ func pauseGuard(ctx context.Context, j *Injector) error {
 	return errors.Join(err, j.Cluster.Signal(n.Name, syscall.SIGCONT))
 }
 
-// killGuard kills a node whose backends then read on, since their postmaster is frozen and cannot end them.
+// killGuard kills a node once its backends wait for it. The postmaster dies too, or it would end them at once.
 func killGuard(ctx context.Context, j *Injector) error {
 	n := j.pick(isMember)
 	j.stopped[n.Name] = true
-	err := errors.Join(local.Signal(syscall.SIGSTOP, n.PostgresPID), j.Cluster.Signal(n.Name, syscall.SIGKILL))
-	j.hold(ctx, 100, 2000)
-	return errors.Join(err, j.Cluster.SignalPostgres(syscall.SIGCONT, n.Name))
+	err := j.Cluster.Signal(n.Name, syscall.SIGSTOP)
+	j.hold(ctx, 10, 200)
+	defer j.hold(ctx, 100, 2000)
+	return errors.Join(err, local.Signal(syscall.SIGKILL, n.PostgresPID, j.Cluster.PID(n.Name)))
 }
