@@ -10,6 +10,10 @@ This was `cursor-keeps-its-settings`, and half of `volatile-function-in-cursor`.
 
 Settings that are named were not enough. `at::date` reads `TimeZone`, and a function follows `search_path` where each tenant has a schema.
 
+Nor were the conversions that the text spells. Twelve queries without a cast still gave the old zone's rows: by a comparison of a `date` with a `timestamptz`, a `UNION`, or a function's `RETURN`. The planner does not know expressions' types, so `plan/zones.go` lists the uses of a time that convert nothing, and counts all others. Counting every table with a time in it would have been shorter, but would refuse a plain export.
+
+A cursor that locks rows is exempt, since its shard computes each at the fetch. But a fetch carried the settings of the last statement that had reached a shard, so it too gave the earlier tenant's row, as a model testing it found. It now carries the present ones.
+
 | Considered | Why not |
 | --- | --- |
 | Cursors on the shards | They were built once, and [made five bugs](cursor-mixes-settings.md). |
@@ -18,6 +22,6 @@ Settings that are named were not enough. `at::date` reads `TimeZone`, and a func
 
 **Cost.** The refusal comes also where PostgreSQL's plan would have kept the old rows, as with a sort. It stops a loop that updates a table which the cursor's function reads, unless the function is `STABLE`.
 
-**What stays.** A volatile function does not see other transactions' later commits, since a statement has one snapshot. A conversion that the text does not spell keeps the settings of the `DECLARE`, since the planner does not know expressions' types.
+**What stays.** A volatile function does not see other transactions' later commits, since a statement has one snapshot.
 
 **Tests.** `test/session/outdated_test.go`, where a refusal passes only if PostgreSQL's row has changed. `TestACursorTakesASettingOnce` and `TestAVolatileFunctionInACursor` in `test/transactions`.

@@ -11,6 +11,9 @@ import (
 
 const outdatedSchema = `create schema outdated; create schema outdated_too; set search_path = outdated;
 	create table items (k int primary key, tenant text, at timestamptz); create table prices (k int primary key, n int);
+	create table days (day date); insert into days select '2020-01-02' from generate_series(1, 3);
+	create view late_items as select at > date '2020-01-02' as late from items;
+	create function day_of(at timestamptz) returns date stable language plpgsql as 'begin return at; end';
 	create table notes (k int); create table rates (n int); create table outdated_too.rates (n int);
 	create view own_items as select k from items where tenant = current_setting('app.tenant');
 	create function tenant() returns text stable language plpgsql as $$begin return current_setting('App.Tenant'); end$$;
@@ -39,20 +42,34 @@ func TestACursorRefusesOnlyOutdatedRows(t *testing.T) {
 		s.Run("declare c cursor for %s; fetch 1 from c; %s", query, change)
 		return s.Try("fetch 1 from c")
 	}
-	const tenantB, reprice = "set local app.tenant = 'b'", "update prices set n = 11"
+	const tenantB, reprice, tokyo = "set local app.tenant = 'b'", "update prices set n = 11", "set local timezone = 'Asia/Tokyo'"
 	for query, changes := range map[string][]string{
 		"select current_setting('app.tenant') from items": {
 			tenantB, "select set_config('app.tenant', 'b', true)", "reset app.tenant",
 			"set local app.step = 1", tenantB + "; set local app.tenant = 'a'", "savepoint s;" + tenantB + "; rollback to s",
 		},
-		"select current_setting('app.' || 'tenant') from items": {tenantB},
-		"select 1 from own_items":                               {tenantB, "update items set tenant = 'b'"},
-		"select tenant() from items":                            {tenantB, "set local statement_timeout = '1min'", "set local search_path = public"},
-		"select at::date from items":                            {"set local timezone = 'Asia/Tokyo'", tenantB},
-		"select to_char(at, 'HH24') from items":                 {"set local timezone = 'Asia/Tokyo'"},
-		"select n from prices":                                  {reprice, "delete from prices"},
-		"select stable_price(k) from items":                     {reprice},
-		"select wrapped_price(k) from items":                    {reprice},
+		"select current_setting('app.' || 'tenant') from items":           {tenantB},
+		"select 1 from own_items":                                         {tenantB, "update items set tenant = 'b'"},
+		"select tenant() from items":                                      {tenantB, "set local statement_timeout = '1min'", "set local search_path = public"},
+		"select at::date from items":                                      {tokyo, tenantB},
+		"select to_char(at, 'HH24') from items":                           {tokyo},
+		"select at > day from items, days":                                {tokyo, tenantB},
+		"select at > date '2020-01-02' from items":                        {tokyo},
+		"select x > y from (select at, day from items, days) s (x, y)":    {tokyo},
+		"select day > timestamptz '2020-01-01 23:00Z' from days":          {tokyo},
+		"select greatest(at, day) = at from items, days":                  {tokyo},
+		"select timezone('UTC', day) from days":                           {tokyo},
+		"select late from late_items":                                     {tokyo},
+		"select day_of(at) from items":                                    {tokyo},
+		"select xmlelement(name a, at) from items":                        {tokyo},
+		"select at::name from items":                                      {tokyo},
+		"select day::name from days":                                      {"set local datestyle = german"},
+		"select day from days union all select at from items where false": {tokyo},
+		"select upper(tenant) from items where k > 0 and at > '2020-01-01' and at is not null order by at": {tokyo},
+		"select g * 0 from generate_series(1, 3) g":                                                        {tokyo},
+		"select n from prices":               {reprice, "delete from prices"},
+		"select stable_price(k) from items":  {reprice},
+		"select wrapped_price(k) from items": {reprice},
 		"select price(k) from items": {
 			reprice, "delete from prices", "truncate prices", "explain analyze " + reprice, "savepoint s;" + reprice + "; release s",
 			reprice + "; savepoint s; rollback to s", "savepoint s;" + reprice + "; rollback to s", "explain " + reprice,
@@ -116,5 +133,23 @@ func TestAPortalWithARowLimitRefusesOutdatedRows(t *testing.T) {
 	c.Run("set local app.tenant = 'b'")
 	if got += " " + exchange(); got != "a a 0A000" {
 		t.Errorf("got %s", got)
+	}
+}
+
+// Its shard computes each row at the fetch, and so needs the settings of that moment.
+func TestALockingCursorFollowsTheSettings(t *testing.T) {
+	const schema = `create schema followed; set search_path = followed;
+		create table t as select k, timestamptz '2020-01-02 23:00Z' as at from generate_series(1, 9) k`
+	c, plain := cluster.Session(t, 0), testcluster.Dial(t, plainpg.Start(t))
+	t.Cleanup(func() { c.Run("rollback; drop schema followed cascade") })
+	for _, sql := range []string{
+		schema, "begin; set local app.tenant = 'a'; set local timezone = 'UTC'",
+		"declare c cursor for select current_setting('app.tenant'), at::date, at from t for update", "fetch c",
+		"set local app.tenant = 'b'", "fetch c", "savepoint s; set local timezone = 'Asia/Tokyo'; fetch c", "set local datestyle = 'SQL, DMY'; fetch c",
+		"rollback to s", "fetch c", "select set_config('app.tenant', 'c', true)", "fetch all from c",
+	} {
+		if got, want := c.Run(sql), plain.Run(sql); got != want {
+			t.Errorf("%s gave %q, want %q", sql, got, want)
+		}
 	}
 }

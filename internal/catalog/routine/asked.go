@@ -14,8 +14,8 @@ type SettingNames string
 // AllSettings stands for a setting that is named only at run time.
 const AllSettings SettingNames = "*"
 
-// conversionSettings decide how values become text or local times, and back.
-const conversionSettings SettingNames = "bytea_output datestyle extra_float_digits intervalstyle lc_monetary lc_numeric lc_time timezone"
+// ConversionSettings decide how values become text or local times, and back.
+const ConversionSettings SettingNames = "bytea_output datestyle extra_float_digits intervalstyle lc_monetary lc_numeric lc_time timezone"
 
 // With returns the union of two sets.
 func (n SettingNames) With(more SettingNames) SettingNames {
@@ -34,9 +34,9 @@ func (n SettingNames) Has(name string) bool {
 }
 
 var (
-	// converts matches the built-in functions, and the types in casts, that may go by the conversionSettings.
+	// converts matches the built-in functions, and the types in casts, that may go by the ConversionSettings.
 	converts = regexp.MustCompile(`^(to_(char|date|timestamp|number)|date(_\w+)?|extract|age|make_timestamptz|time(stamp)?(tz)?|interval|money|` +
-		`text|varchar|bpchar|concat(_ws)?|format|quote_(literal|nullable)|array_to_string|\w*to_jsonb?|jsonb?_(build_\w+|\w*agg))$`)
+		`text|varchar|bpchar|name|citext|hstore|concat(_ws)?|format|quote_(literal|nullable)|array_to_string|\w*to_jsonb?|jsonb?_(build_\w+|\w*agg))$`)
 	parsesWords   = regexp.MustCompile(`to_ts(vector|query)$|^ts_headline$`)
 	followsSchema = regexp.MustCompile(`^(current_schemas?|(to_)?reg(class|type|proc|procedure)|pg_\w+_is_visible)$`)
 )
@@ -54,9 +54,11 @@ func SettingsAsked(node *pg.Node) SettingNames {
 		if n.SqlvalueFunction.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
 			return "search_path"
 		}
+	case *pg.Node_XmlExpr, *pg.Node_JsonObjectConstructor, *pg.Node_JsonArrayConstructor, *pg.Node_JsonObjectAgg, *pg.Node_JsonArrayAgg:
+		return ConversionSettings
 	case *pg.Node_AExpr:
 		if nameOf(n.AExpr.Name).Name == "||" {
-			return conversionSettings
+			return ConversionSettings
 		}
 	case *pg.Node_TypeCast:
 		if from := n.TypeCast.Arg; from.GetAConst() == nil && from.GetParamRef() == nil { // those are read before the query starts
@@ -78,7 +80,7 @@ func SettingsAsked(node *pg.Node) SettingNames {
 func settingsBehind(name string) SettingNames {
 	switch {
 	case converts.MatchString(name):
-		return conversionSettings
+		return ConversionSettings
 	case parsesWords.MatchString(name):
 		return "default_text_search_config"
 	case followsSchema.MatchString(name):

@@ -24,6 +24,9 @@ func (a *analysis) basis() Basis {
 	r := &a.reach
 	readsAny := r.Rereads && r.AnyTable
 	basis := Basis{Role: r.Role || r.Code || r.Asks.Has("role"), Settings: r.Asks, Temporary: r.revisitsTemporary || readsAny}
+	if a.node.GetSelectStmt() != nil && a.mayConvertTimes() {
+		basis.Settings = basis.Settings.With(routine.ConversionSettings)
+	}
 	for _, oid := range a.reached(nil) {
 		if readsAny || r.footprint[oid]&catalog.Revisits != 0 {
 			basis.Tables = append(basis.Tables, oid)

@@ -90,6 +90,9 @@ func (s *session) take(p *portal, want int64, to pgwire.Formats, sink func([]byt
 	} else if sameFormats(p, from, to) {
 		return p.rows.take(want, sink)
 	}
+	if p.computesAtFetch(want) && !s.spellsExactly() && !sameFormats(p, from, s.unspelled(p, from)) {
+		return 0, sqlerr.Unsupported("Set DateStyle before declaring the cursor.", "this cursor's rows cannot change their format under a DateStyle other than ISO")
+	}
 	write := s.newConverter(p, now, exact, to, sink)
 	read := s.newConverter(p, then, from, exact, write.add)
 	n, err := p.rows.take(want, read.add)

@@ -32,11 +32,20 @@ func (s *session) checkBasis(p *portal, want int64) error {
 	return s.outdated(p, want)
 }
 
+// computesAtFetch reports whether a shard will compute the portal's next rows only now, as it does those that it locks.
+func (p *portal) computesAtFetch(want int64) bool { return p.busy() && p.rows.run.Want(want) }
+
 // outdated returns the refusal of a portal's next rows, if PostgreSQL would now compute others.
+// Rows that are yet to be computed get the present settings.
 func (s *session) outdated(p *portal, want int64) error {
 	q := p.lazyQuery()
-	if q == nil || p.busy() && p.rows.run.Want(want) { // a shard computes those rows as they are fetched
+	if q == nil {
 		return nil
+	}
+	if p.computesAtFetch(want) {
+		s.join(s.level())
+		p.settings = s.settings.Current
+		return s.settings.Check()
 	}
 	if q.Basis.Role && s.roleHasChanged(p) {
 		return sqlerr.Unsupported("Declare the cursor, fetch from it and commit under one role.", "this cursor's rows were computed as another role, and may depend on it")
