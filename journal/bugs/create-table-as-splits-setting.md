@@ -16,7 +16,9 @@ Every statement that the session sends now passes through one function, `watch`.
 
 A first version asked the analysis of stored code what `ALTER TABLE` may set, and missed defaults and checks, since that analysis does not look into definitions. The planner now adds the calls that the statement names, and the table's checks where those run again.
 
-A function that names its setting at run time was still passed over, since DDL may only store the call (`ddl-leaves-setting-on-one-shard`). The planner now tells the two apart: `SET DEFAULT` and `NOT VALID` only store, and all else is refused as a query is. Looking for siblings found four. A domain's default, a partition's bound and a bare `set_config` in a default are now followed. An `ALTER TABLE` inside a block is refused: its text may be built, and is known only from shard 0's notes, after the session had to decide what to watch. A function that such a block makes, uses so and drops again is not seen.
+A function that names its setting at run time was still passed over, since DDL may only store the call (`ddl-leaves-setting-on-one-shard`). The planner now tells the two apart: `SET DEFAULT` and `NOT VALID` only store, and all else is refused as a query is. Looking for siblings found four. A domain's default, a partition's bound and a bare `set_config` in a default are now followed. An `ALTER TABLE` inside a block is refused: its text may be built, and is known only from shard 0's notes, after the session had to decide what to watch.
+
+That check went by the catalog after the block, so it missed a function or a check that the block had dropped or replaced again. It now goes by the catalog before the block too. For what exists only in between, it follows calls by name through the commands' text. Refusing all code after any such definition was tried first, and stopped a migration that merely defines a tenant's setter beside a new column. An operator or cast that lasts only within the block is not followed. Comparing the shards' settings afterwards would be simpler, but PostgreSQL lists none whose name has a dot.
 
 ## Cost
 
@@ -24,4 +26,4 @@ Two round trips to each shard, for DDL that names code which may set something.
 
 ## Test
 
-`TestSettingsMadeByCodeMatchPostgres` in `test/session`, and `TestDDLLeavesNoSettingOnOneShard` in `test/schema`.
+`TestSettingsMadeByCodeMatchPostgres` in `test/session`, and `TestDDLLeavesNoSettingOnOneShard` and `TestABlockLeavesNoSettingByAFunctionThatIsGone` in `test/schema`.

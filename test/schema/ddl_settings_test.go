@@ -1,6 +1,11 @@
 package schema_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 func TestDDLLeavesNoSettingOnOneShard(t *testing.T) {
 	s := begin(t)
@@ -30,5 +35,46 @@ func TestDDLLeavesNoSettingOnOneShard(t *testing.T) {
 		}
 		s.Run("ROLLBACK")
 	}
+	s.Run("DROP SCHEMA " + schemaOf(t) + " CASCADE")
+}
+
+func TestABlockLeavesNoSettingByAFunctionThatIsGone(t *testing.T) {
+	s := begin(t)
+	const (
+		define = "CREATE OR REPLACE FUNCTION %s() RETURNS text LANGUAGE sql %s"
+		sets   = "AS $f$SELECT set_config('app.tenant', '2', false)$f$"
+		use    = "ALTER TABLE lone ALTER y TYPE text USING helper()"
+		drop   = "DROP FUNCTION helper CASCADE"
+	)
+	setter, harmless := fmt.Sprintf(define, "helper", sets), fmt.Sprintf(define, "helper", "RETURN 'x'")
+	s.RunEach("CREATE TABLE everywhere AS SELECT generate_series(1, 30) k", "CREATE TABLE lone AS SELECT min(k) k, '' y FROM everywhere WHERE sluice.shard_of(k) = 1",
+		"SELECT create_distributed_table('everywhere', 'k'), create_distributed_table('lone', 'k')", fmt.Sprintf(define, "enter", sets))
+	for _, c := range []struct{ before, block string }{
+		{"", inBlock(setter, use, drop)},
+		{"", inBlock(setter, use, harmless)},
+		{"", inBlock(setter, use, "ALTER FUNCTION helper RENAME TO other")},
+		{"", inBlock(setter, "ALTER TABLE lone ADD CHECK (helper() = '2')", drop)},
+		{"", inBlock(setter, "ALTER TABLE lone ADD CONSTRAINT c CHECK (helper() = '2') NOT VALID", "ALTER TABLE lone VALIDATE CONSTRAINT c", drop)},
+		{"", inBlock(fmt.Sprintf(define, "helper", "RETURN enter()"), use, drop)},
+		{"", inBlock(fmt.Sprintf(define, "helper", "BEGIN ATOMIC SELECT set_config('app.tenant', '2', false); END"), use, drop)},
+		{"", inBlock("CREATE FUNCTION helper(OUT x text) LANGUAGE plpgsql AS 'BEGIN SET app.tenant = 2; x := 1; END'", use, drop)},
+		{"", inBlock("EXECUTE $q$"+setter+"$q$ || ''", use, drop)},
+		{"", inBlock("ALTER TABLE lone ADD CONSTRAINT c CHECK (enter() = '2') NOT VALID", "ALTER TABLE lone VALIDATE CONSTRAINT c", "ALTER TABLE lone DROP CONSTRAINT c")},
+		{setter, inBlock(use, drop)},
+		{setter, inBlock(use, harmless)},
+	} {
+		s.Run("SET app.tenant = 1; BEGIN; %s", c.before)
+		_, err := s.Try("%s", c.block)
+		if testcluster.SQLState(err) != "0A000" {
+			testcluster.Check(t, err)
+			if got := s.Run("SELECT string_agg(DISTINCT current_setting('app.tenant'), ' ') FROM everywhere"); got != "2" {
+				t.Errorf("after %s the rows saw the tenants %s", c.block, got)
+			}
+		}
+		s.Run("ROLLBACK")
+	}
+	s.RunEach(inBlock(harmless, use, drop), inBlock(setter, "ALTER TABLE lone ADD z text DEFAULT lower('X'), ALTER y TYPE varchar(9)", drop),
+		inBlock("CREATE FUNCTION helper(OUT x text) LANGUAGE plpgsql AS 'BEGIN x := 1; END'", use, drop),
+		inBlock(fmt.Sprintf(define, "enter", sets+" STRICT"), harmless, use))
 	s.Run("DROP SCHEMA " + schemaOf(t) + " CASCADE")
 }

@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -64,23 +63,6 @@ func staysOnShardZero(u catalog.Usage) error {
 	}
 	return sqlerr.Unsupported("Keep DDL apart from statements on distributed and reference tables. EXECUTE may run a string that starts with the DDL's first word.",
 		"code that changes the schema may use the rows of plain tables only, and this %s", u.Why)
-}
-
-// checkCommandSettings refuses a block whose commands may have changed a setting. Their text is known only now, too late for the session to watch it.
-func (c *change) checkCommandSettings() error {
-	for _, done := range c.notes.Commands {
-		path := c.Path
-		if own := done.Settings["search_path"]; own != nil {
-			path = slices.Concat(c.after.Path(c.Options.Role, *own), path)
-		}
-		statements, _ := sqltext.Parse(done.SQL) // the client's own statement has no text here
-		for _, s := range statements {
-			if plan.DefinitionSets(c.after, path, s.Stmt) != nil {
-				return sqlerr.Unsupported("Run that command as a statement of its own.", "DDL in a block or function cannot run code that changes a setting")
-			}
-		}
-	}
-	return nil
 }
 
 // followBlock has the other shards do what a block did on shard 0. They run it too, if that used no rows and gives the same schema.

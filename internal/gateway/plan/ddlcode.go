@@ -29,9 +29,14 @@ func DefinitionSets(cat *catalog.Catalog, path catalog.Path, node *pg.Node) []ca
 	return sets
 }
 
+// OnlyStores reports whether a part of ALTER TABLE stores an expression without computing it.
+func OnlyStores(cmd *pg.AlterTableCmd) bool {
+	return cmd.GetSubtype() == pg.AlterTableType_AT_ColumnDefault || cmd.GetDef().GetConstraint().GetSkipValidation()
+}
+
 // commandSets returns the settings that a part of ALTER TABLE may change. Code that it only stores does not count.
 func (s source) commandSets(table *pg.RangeVar, cmd *pg.AlterTableCmd) []catalog.Setting {
-	if cmd.GetSubtype() == pg.AlterTableType_AT_ColumnDefault || cmd.GetDef().GetConstraint().GetSkipValidation() {
+	if OnlyStores(cmd) {
 		return nil
 	}
 	sets := s.expressionSets(cmd)
