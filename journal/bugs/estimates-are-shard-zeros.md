@@ -13,6 +13,6 @@
 
 **Cost.** Such a query asks every shard. A shard that has never analyzed the table counts as empty.
 
-**What stays shard 0's.** Those columns through `*`, a view, a function or an outer reference; `pg_stats`; and the `pg_stat_get_*` functions. A function runs on one shard. Common values and histograms of several samples cannot be merged into what one `ANALYZE` would give. A query that names `tableoid` is left alone, since that is `pg_dump`, and what it reads is restored on each shard.
+**What stays shard 0's.** Those columns through `*`, a view or a function; an outer reference that is unqualified in a subquery with its own `FROM`, or under a `GROUP BY` without `oid`, where the sum would fail with 42803; `pg_stats`; and the `pg_stat_get_*` functions. A function runs on one shard. Common values and histograms of several samples cannot be merged into what one `ANALYZE` would give. A query that names `tableoid` is left alone, since that is `pg_dump`, and what it reads is restored on each shard.
 
 **Test.** `estimates.sql` in `test/sql`.

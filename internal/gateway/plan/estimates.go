@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -21,7 +22,7 @@ func columnName(n *pg.Node) string {
 	return name
 }
 
-// sumEstimates replaces those columns in each query that has pg_class in its own FROM, and reports whether there was any.
+// sumEstimates replaces those columns wherever a FROM has pg_class, and reports whether there was any.
 func (a *analysis) sumEstimates(node *pg.Node) (found bool) {
 	if a.catalog.Shards == 1 || !tree.Any(node, func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == "pg_class" }) {
 		return false
@@ -32,13 +33,17 @@ func (a *analysis) sumEstimates(node *pg.Node) (found bool) {
 	}) {
 		return false
 	}
-	var queries []*pg.SelectStmt
-	tree.Each(node, func(q *pg.SelectStmt) { queries = append(queries, q) })
-	for _, q := range queries {
-		if classes := a.classNames(q.FromClause); classes != nil {
-			found = a.sumEstimatesIn(q, classes) || found
-		}
-	}
+	tree.Each(node, func(q *pg.SelectStmt) { found = a.sumEstimatesIn(q, q) || found })
+	// These have the parts of a query under other names.
+	tree.Each(node, func(s *pg.UpdateStmt) {
+		found = a.sumEstimatesIn(s, &pg.SelectStmt{FromClause: s.FromClause, TargetList: s.ReturningList}) || found
+	})
+	tree.Each(node, func(s *pg.DeleteStmt) {
+		found = a.sumEstimatesIn(s, &pg.SelectStmt{FromClause: s.UsingClause, TargetList: s.ReturningList}) || found
+	})
+	tree.Each(node, func(s *pg.MergeStmt) {
+		found = a.sumEstimatesIn(s, &pg.SelectStmt{FromClause: []*pg.Node{s.SourceRelation}, TargetList: s.ReturningList}) || found
+	})
 	return found
 }
 
@@ -55,12 +60,47 @@ func (s source) classNames(from []*pg.Node) (names []string) {
 	return names
 }
 
-func (a *analysis) sumEstimatesIn(q *pg.SelectStmt, classes []string) (found bool) {
+// estimate is a reference to such a column.
+type estimate struct {
+	node  *pg.Node
+	table string
+	// outer says that it is in a subquery.
+	outer bool
+}
+
+// sumEstimatesIn is for one statement, whose clauses are q's.
+func (a *analysis) sumEstimatesIn(statement proto.Message, q *pg.SelectStmt) bool {
+	classes := a.classNames(q.FromClause)
+	if classes == nil {
+		return false
+	}
+	estimates := a.findEstimates(statement, q, classes, classes[0])
+	// A subquery may use a grouped column, but not the parts of a grouped expression.
+	if slices.ContainsFunc(estimates, func(e estimate) bool { return e.outer }) && groupsByEstimate(q) {
+		return false
+	}
+	for _, e := range estimates {
+		name, shards := columnName(e.node), a.param(physical.Arg{Source: physical.FromView, View: Estimates})
+		e.node.Node = tree.Expr("COALESCE(sluice.total_estimate($1, '"+name+"', $2::pg_catalog.jsonb)::pg_catalog."+estimateTypes[name]+", $3)",
+			tree.Ref(e.table, "oid"), shards, tree.Detach(e.node)).Node
+	}
+	return estimates != nil
+}
+
+func isEstimate(n *pg.Node) bool { return estimateTypes[columnName(n)] != "" }
+
+// groupsByEstimate takes any GROUP BY for that, unless it has the table's key.
+func groupsByEstimate(q *pg.SelectStmt) bool {
+	return q.GroupClause != nil && !slices.ContainsFunc(q.GroupClause, func(n *pg.Node) bool { return columnName(n) == "oid" })
+}
+
+// findEstimates returns the references to these tables, and gives their results labels. An unqualified one means the table bare, if any.
+func (a *analysis) findEstimates(statement proto.Message, q *pg.SelectStmt, classes []string, bare string) (found []estimate) {
 	var labels []string
 	for _, n := range q.TargetList {
 		label := tree.ColumnName(n.GetResTarget())
 		labels = append(labels, label)
-		if tree.Any(n, func(part *pg.Node) bool { return estimateTypes[columnName(part)] != "" }) {
+		if tree.Any(n, isEstimate) {
 			n.GetResTarget().Name = label
 		}
 	}
@@ -69,18 +109,37 @@ func (a *analysis) sumEstimatesIn(q *pg.SelectStmt, classes []string) (found boo
 	for _, by := range q.SortClause {
 		byLabel = append(byLabel, by.GetSortBy().Node)
 	}
-	tree.Walk(q, func(n *pg.Node) bool {
+	tree.Walk(statement, func(n *pg.Node) bool {
+		if inner := n.GetSelectStmt(); inner != nil {
+			found = append(found, a.findOuterEstimates(inner, classes, bare)...)
+			return false
+		}
 		table, name := tree.Name(n.GetColumnRef().GetFields())
 		if isLabel := slices.Contains(byLabel, n) && slices.Contains(labels, name); table == "" && !isLabel {
-			table = classes[0]
+			table = bare
 		}
-		if estimateTypes[name] == "" || !slices.Contains(classes, table) {
-			return n.GetSelectStmt() == nil
+		if isEstimate(n) && slices.Contains(classes, table) {
+			found = append(found, estimate{node: n, table: table})
 		}
-		shards := a.param(physical.Arg{Source: physical.FromView, View: Estimates})
-		found, n.Node = true, tree.Expr("COALESCE(sluice.total_estimate($1, '"+name+"', $2::pg_catalog.jsonb)::pg_catalog."+estimateTypes[name]+", $3)",
-			tree.Ref(table, "oid"), shards, tree.Detach(n)).Node
-		return false
+		return n.GetCommonTableExpr() == nil && (n.GetRangeSubselect() == nil || n.GetRangeSubselect().Lateral)
 	})
+	return found
+}
+
+// findOuterEstimates is findEstimates for a subquery, whose own FROM may hide those tables or their columns.
+func (a *analysis) findOuterEstimates(q *pg.SelectStmt, classes []string, bare string) []estimate {
+	if q.Larg != nil {
+		return append(a.findOuterEstimates(q.Larg, classes, bare), a.findOuterEstimates(q.Rarg, classes, bare)...)
+	}
+	var hidden []string
+	for _, item := range q.FromClause {
+		bare = ""
+		tree.Each(item, func(v *pg.RangeVar) { hidden = append(hidden, cmp.Or(v.Alias.GetAliasname(), v.Relname)) })
+		tree.Each(item, func(alias *pg.Alias) { hidden = append(hidden, alias.Aliasname) })
+	}
+	found := a.findEstimates(q, q, slices.DeleteFunc(slices.Clone(classes), func(name string) bool { return slices.Contains(hidden, name) }), bare)
+	for i := range found {
+		found[i].outer = true
+	}
 	return found
 }

@@ -19,3 +19,11 @@ SELECT sum(reltuples) FROM pg_inherits, pg_class WHERE oid = inhrelid AND inhpar
 SELECT count(*), (SELECT reltuples FROM pg_class WHERE oid = 'crowd'::regclass) FROM crowd
 SELECT reltuples FROM pg_class WHERE oid = 'crowd'::regclass UNION SELECT reltuples FROM pg_class WHERE oid = 'part'::regclass
 SELECT relpages * 8192 = pg_relation_size(oid) FROM pg_class WHERE oid = 'crowd'::regclass
+SELECT (SELECT c.reltuples), (SELECT reltuples), (SELECT c.reltuples FROM lands LIMIT 1) FROM pg_class c WHERE oid = 'crowd'::regclass
+SELECT l.* FROM pg_class c, LATERAL (SELECT c.reltuples UNION SELECT 1) l WHERE oid = 'crowd'::regclass
+SELECT (SELECT c.reltuples + reltuples FROM (SELECT 1 AS reltuples) c), (SELECT c.reltuples - d.reltuples FROM pg_class d WHERE oid = 'part'::regclass) FROM pg_class c WHERE oid = 'crowd'::regclass
+SELECT reltuples > 0, (SELECT c.reltuples > 0) FROM pg_class c WHERE oid = 'crowd'::regclass GROUP BY reltuples
+CREATE TABLE sizes AS SELECT 0 AS n
+UPDATE sizes SET n = c.reltuples FROM pg_class c WHERE c.oid = 'crowd'::regclass RETURNING n, reltuples
+MERGE INTO sizes USING pg_class ON oid = 'part'::regclass WHEN MATCHED THEN UPDATE SET n = reltuples
+DELETE FROM sizes USING pg_class WHERE oid = 'part'::regclass AND n = reltuples RETURNING n
