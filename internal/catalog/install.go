@@ -185,7 +185,7 @@ func (in installer) read(dir string, names ...string) string {
 		":PRIVILEGED", "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0",
 		":SHARDS", strconv.Itoa(in.Shards), ":SHARD", strconv.Itoa(in.Shard), ":FORMAT", strconv.Itoa(format),
 		":SESSION_SETTINGS", sqltext.Literal("{"+strings.Join(routine.SessionSettings, ",")+"}"),
-		":SETTING_MARK", sqltext.Literal(SettingMark),
+		":SETTING_MARK", sqltext.Literal(SettingMark), ":TIME_WORDS", sqltext.Literal(sqltext.TimeWords()),
 		":TOKEN_HASH", fmt.Sprintf("%x", sha256.Sum256(in.Token)), ":PASSWORD", sqltext.Literal(in.Password),
 	).Replace(sql.String())
 }

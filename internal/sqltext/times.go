@@ -20,6 +20,9 @@ var (
 	unquoted  = strings.NewReplacer(`"`, "", `\`, "")
 )
 
+// TimeWords returns those words as the text of an array.
+func TimeWords() string { return "{" + strings.Join(timeWords, ",") + "}" }
+
 // HasParts reports whether text starts as an array, range or row does.
 func HasParts(text string) bool {
 	return strings.IndexAny(strings.TrimSpace(text), "{[(") == 0

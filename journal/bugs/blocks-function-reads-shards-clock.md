@@ -22,7 +22,7 @@ That refusal.
 
 Such a function still read shard 0's clock where the block used it on plain or reference tables. So did a default, view or `RETURN` body that the block had just made, as in a migration that creates a table and seeds it. Refusing that would stop ordinary migrations. The event trigger now binds what a command has stored as soon as that ends. A body that is kept as text gets the calls written in, with a mark, and has them taken out when the block ends. `TestWhatABlockMakesGetsTheTransactionsTimeAtOnce` covers it.
 
-One case is left. SQL has no scanner, so a built body is passed over if it has a dollar quote, an `E''` escape or a `/* */` comment inside it. Until its block ends, it reads shard 0's clock.
+At first a built body was passed over if it had a dollar quote, an `E''` escape or a `/* */` comment, which one regular expression cannot read. `sluice.masked` now scans those in a loop. `TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes` covers it.
 
 ## Test
 

@@ -16,10 +16,12 @@ The guard also looks at the document with its characters decoded, and without co
 
 ## Cost
 
-The time `24:00` is refused there too. The manual lists two spellings as differences: a word that XML tags or an XPath expression put together, and `today` after a rare zone's name inside a row's text. Both give another day only if midnight falls within the transaction. No look at a document can tell what an XPath expression will make of it. The guard on rows and documents refuses, and sees prose too, so it cannot take every zone's abbreviation: `get` and `cat` are among them.
+The time `24:00` is refused there too. Text such as `nzdt today` in a row or document is refused if every word of its field is [one that a time can have](varied-literal-reads-shards-clock.md). So is prose made only of those, such as `get today`.
+
+**Open,** as `xpath-reads-shards-clock`: a word that an XPath expression puts together from several elements. No look at a document can tell what an expression will make of it, and joining all elements would refuse `<smokes>no</smokes><sex>w</sex>`. Tags within one element's text are taken out.
 
 `10:00today` and `today10:00` were open too, since the patterns took a digit for part of the word and PostgreSQL does not. They now end a word at any other character than a letter.
 
 ## Test
 
-`test/sql/testdata/far_defaults.sql`. `TestTodayBesideADigitIsTheTransactionsDay` in `test/sql` makes the day change within a transaction, by a zone whose summer time begins then. A zone with an offset in seconds was tried first, and PostgreSQL takes that for leap seconds.
+`test/sql/testdata/far_defaults.sql` and `test/sql/spellings_test.go`. `TestTodayBesideADigitIsTheTransactionsDay` in `test/sql` makes the day change within a transaction, by a zone whose summer time begins then. A zone with an offset in seconds was tried first, and PostgreSQL takes that for leap seconds.

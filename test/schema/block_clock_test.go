@@ -16,3 +16,28 @@ func TestWhatABlockMakesGetsTheTransactionsTimeAtOnce(t *testing.T) {
 	s.Want("f", "SELECT prosrc ~ 'sluice' FROM pg_proc WHERE oid = 'built'::regproc")
 	s.Run("ROLLBACK")
 }
+
+func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
+	s := begin(t)
+	s.Run("CREATE TABLE stamps (word text, at timestamptz)")
+	for text, want := range map[string]string{
+		`$a$it's localtime$b$ $a$`:                  "it's localtime$b$ ",
+		`$é$current_date$é$ || $$'$$`:               "current_date'",
+		`E'it\'s localtime''\\'`:                    `it's localtime'\`,
+		"E'a' -- it's\n'\\' localtime'":             "a' localtime",
+		`/* it's /* nested */ " */ 'localtime\'`:    `localtime\`,
+		`/*/ ' */ name'\'::text AS/**/current_date`: `\`,
+		`'/*' AS a$b$`:                              "/*",
+		`'--' AS "it's ""localtime"""`:              "--",
+		`'' AS localtime$`:                          "",
+	} {
+		body := "SELECT " + text + ", CURRENT_TIMESTAMP /* digits */ (6)"
+		s.RunEach("BEGIN", "SELECT pg_sleep(0.01)", `DO $do$ BEGIN
+			EXECUTE format('CREATE FUNCTION built(OUT text, OUT timestamptz) LANGUAGE sql AS %L', $q$`+body+`$q$);
+			INSERT INTO stamps SELECT * FROM built(); END $do$`)
+		if got := s.Run("SELECT word, at = now(), prosrc ~ 'sluice' FROM stamps, pg_proc WHERE oid = 'built'::regproc"); got != want+"|t|f" {
+			t.Errorf("%s gave %s", body, got)
+		}
+		s.Run("ROLLBACK")
+	}
+}

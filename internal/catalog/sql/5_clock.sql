@@ -157,29 +157,68 @@ BEGIN
   UPDATE pg_proc SET prosrc = body WHERE oid >= 16384 AND oid = to_regprocedure(signature);
 END $$;
 
+-- Text of the same length, with spaces for its comments and quotes for all that is quoted.
+CREATE FUNCTION sluice.masked(source text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT
+  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $body$
+DECLARE
+  rest text COLLATE "C" := source;
+  mask text := '';
+  opener text;
+  size integer;
+  depth integer;
+BEGIN
+  LOOP
+    size := regexp_instr(rest, $r$['"]|--|/\*|(?<![\w$]|[^\x01-\x7f])([Ee]'|[$](?!\d)(\w|[^\x01-\x7f])*[$])$r$);
+    EXIT WHEN size = 0;
+    mask := mask || left(rest, size - 1);
+    rest := substr(rest, size);
+    opener := left(rest, 1);
+    IF opener = '$' THEN
+      opener := substring(rest FROM '^[$][^$]*[$]');
+      size := nullif(strpos(substr(rest, length(opener) + 1), opener), 0) - 1 + 2 * length(opener);
+    ELSIF opener = '/' THEN
+      size := 2;
+      depth := 1;
+      WHILE depth > 0 AND size IS NOT NULL LOOP
+        size := nullif(regexp_instr(rest, '/\*|\*/', size + 1), 0) + 1;
+        depth := depth + CASE substr(rest, size, 1) WHEN '*' THEN 1 ELSE -1 END;
+      END LOOP;
+    ELSE -- a string with escapes may go on in another, on a later line
+      size := length(substring(rest FROM $r$^(?:'[^']*'|"[^"]*"|--[^\n\r]*|[Ee]'(?:[^'\\]|\\.|''|'(?:\s|--[^\n\r]*[\n\r])+')*')$r$));
+    END IF;
+    size := coalesce(size, length(rest));
+    mask := mask || repeat(CASE WHEN opener IN ('-', '/') THEN ' ' ELSE '"' END, size);
+    rest := substr(rest, size + 1);
+  END LOOP;
+  RETURN mask || rest;
+END $body$;
+
 -- Writes those calls out around CURRENT_TIMESTAMP and its kin, with a mark after each part that it adds.
--- It leaves alone a text whose quoting takes a real scanner.
 CREATE FUNCTION sluice.with_clock_calls(source text, mark text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  quoted CONSTANT text := '''[^'']*''|"[^"]*"|--[^\n\r]*';
   types CONSTANT jsonb := '{"current_timestamp": 1184, "current_date": 1082, "current_time": 1266, "localtime": 1083, "localtimestamp": 1114}';
+  k record;
 BEGIN
-  IF regexp_replace(source, quoted, ' ', 'g') COLLATE "C" ~ '[$](?!\d)|/\*' OR strpos(source, chr(92)) > 0 AND source COLLATE "C" ~* '\me''' THEN
-    RETURN source;
-  END IF;
-  RETURN (SELECT string_agg(CASE WHEN type IS NULL THEN token
-      ELSE format('sluice."clock %s %s"(%s%s%s)%3$s', type, coalesce(digits, -1), mark, token, ', ' || digits) END, '' ORDER BY n)
-    FROM regexp_matches(source COLLATE "C", quoted || '|(?:\.\s*|[Aa][Ss]\s+)?(?:\w|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n),
-      LATERAL (SELECT parts[1] COLLATE "C" AS token) t,
-      LATERAL (SELECT types ->> lower(rtrim(split_part(token, '(', 1), E' \t\n\r')) AS type) k,
-      LATERAL (SELECT CASE WHEN type IS NOT NULL AND token ~ '\d' THEN least(substring(token FROM '\d+')::integer, 6) END AS digits) d);
+  FOR k IN
+    SELECT types ->> lower(substring(token FROM '^[\w$]+(?=\s|\(|$)')) AS type, length(token) AS size, start,
+      CASE WHEN token ~ '\(' THEN least(substring(token FROM '\(\s*(\d+)')::integer, 6) END AS digits
+    FROM (
+      SELECT parts[1] COLLATE "C", (sum(length(parts[1])) OVER (ORDER BY n) - length(parts[1]) + 1)::integer
+      FROM regexp_matches(sluice.masked(source) COLLATE "C", '(?:\.\s*|[Aa][Ss]\s+)?(?:[\w$]|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n)
+    ) AS tokens (token, start) WHERE token ~* '^(current_|localtime)' ORDER BY start DESC
+  LOOP
+    CONTINUE WHEN k.type IS NULL;
+    source := overlay(source PLACING format('sluice."clock %s %s"(%s%s%s)%3$s', k.type, coalesce(k.digits, -1), mark, substr(source, k.start, k.size), ', ' || k.digits)
+      FROM k.start FOR k.size);
+  END LOOP;
+  RETURN source;
 END $$;
 
 -- Does that in an ALTER TABLE that code has built and that may fill rows, as the gateway does in one that it can see.
 -- The gateway repairs or refuses what any other fills.
 CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE sql STRICT
-  RETURN CASE WHEN command COLLATE "C" ~* '^(\s|--[^\n\r]*[\n\r])*alter\s+table\M.*\m(default|using)\M.*(current_(time|date)|localtime)'
-      AND regexp_replace(command, '''[^'']*''|"[^"]*"|--[^\n\r]*', ' ', 'g') COLLATE "C" !~ ';\s*\S'
+  RETURN CASE WHEN command COLLATE "C" ~* 'current_(time|date)|localtime'
+      AND sluice.masked(command) COLLATE "C" ~* '^\s*alter\s+table\M[^;]*\m(default|using)\M[^;]*(current_(time|date)|localtime)[^;]*;?\s*$'
     THEN sluice.with_clock_calls(command, '') ELSE command END;
 
 -- Follows a command of a block, which may use what that made before the gateway has seen it.

@@ -16,9 +16,17 @@ END $$;
 CREATE FUNCTION sluice.has_escapes(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
   RETURN $1 COLLATE "C" ~* '\\u00(20|[4-7])|[a-z][\\"]+[a-z]';
 
+-- Whether a field has one of the words for a day, and only such others as PostgreSQL takes in a time. 'now' takes no zone.
+CREATE FUNCTION sluice.spells_day(input text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN EXISTS (SELECT FROM regexp_split_to_table(regexp_replace(lower(input COLLATE "C"), '\\+[tnr]?', ' ', 'g'), '[][(){},"<>]') AS field
+    WHERE CASE WHEN field ~ '(?<![a-z])(today|tomorrow|yesterday)(?![a-z])' THEN NOT EXISTS (
+      SELECT FROM regexp_matches(field, '([a-z]+)([/+\d-][\w/+.:-]*)?', 'g') AS word
+      WHERE word[1] <> ALL (:TIME_WORDS::text[]) AND (word[2] ~ '[/\d]') IS NOT TRUE) END);
+
 CREATE FUNCTION sluice.starts_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
   RETURN $1 COLLATE "C" ~* ('(^|[[({,">])([\s\d:.+-]|\\+[tnr]?|([ap]m|at|on|allballs|utc|gmt|z|zulu|[ecmp][sd]t|[cew]es?t|[a-z]+/[a-z_/]+|'
-    '(sun|mon|tues?|wed(nes|s)?|thu(rs?)?|fri|sat(ur)?)(day)?)(?![a-z]))*(now|today|tomorrow|yesterday)(?![a-z_])');
+    '(sun|mon|tues?|wed(nes|s)?|thu(rs?)?|fri|sat(ur)?)(day)?)(?![a-z]))*(now|today|tomorrow|yesterday)(?![a-z_])')
+    OR $1 COLLATE "C" ~* 'today|tomorrow|yesterday' AND sluice.spells_day($1);
 
 -- Whether a field or element in some text starts as a time from the clock would.
 CREATE FUNCTION sluice.mentions_clock(text) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
@@ -191,10 +199,12 @@ CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
 CREATE FUNCTION sluice.timeless_jsonb(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
--- XML can break a word up by a character's number, a comment or CDATA. xpath prints the first as the character.
+-- XML can break a word up by a character's number, a comment, CDATA or a tag within text. xpath prints the first as the character.
+-- Tags between two elements stay, or <a>no</a><b>w</b> would be refused.
 CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN $1::text COLLATE "C" !~ '&#|<!' OR $1 IS NOT DOCUMENT THEN sluice.timeless($1, $2)
-    WHEN sluice.timeless(regexp_replace((xpath('/*', $1))[1]::text COLLATE "C", '<!--([^-]|-[^-])*-->|<!\[CDATA\[|\]\]>', '', 'g'), $2) IS NOT NULL THEN sluice.timeless($1, $2) END;
+  RETURN CASE WHEN $1::text COLLATE "C" !~* '&#|<!|[a-z]<[^/]|(/|</[^>]*)>[a-z]' OR $1 IS NOT DOCUMENT THEN sluice.timeless($1, $2)
+    WHEN sluice.timeless(regexp_replace(regexp_replace((xpath('/*', $1))[1]::text COLLATE "C", '<!--([^-]|-[^-])*-->|<!\[CDATA\[|\]\]>', '', 'g'),
+      '([a-z])(?:(?:<[^/>][^>]*>)+|(?:</[^>]*>)+)(?=[a-z])', '\1', 'gi'), $2) IS NOT NULL THEN sluice.timeless($1, $2) END;
 CREATE FUNCTION sluice.timely_text(anyelement, sluice.note) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   AS 'SELECT sluice.timely($1::pg_catalog.text, $2::pg_catalog.oid)';
 
