@@ -37,7 +37,7 @@ var reasons = map[string]string{
 	"relabel":                    "its last argument takes the token to make",
 	"make_range":                 "it is any range's constructor",
 	"bar_repeat":                 "it can only have the caller's own block refused",
-	"set_closed_constraints":     "SET CONSTRAINTS ALL does as much, and it runs no user's code",
+	"defer_closed_constraints":   "SET CONSTRAINTS ALL does as much, and it runs no user's code",
 	"backend_query":              "it is PostgreSQL's current_query",
 	"changing":                   "it tells of the caller's own transaction",
 	"is_uncommitted":             "it tells only whether a guessed transaction is writing a row in a guessed place",

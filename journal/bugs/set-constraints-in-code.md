@@ -16,7 +16,7 @@
 
 **Within one statement.** A trigger's deferral on one shard did not reach the rows that the statement wrote on another, and its check did not see them. PostgreSQL's answer depends on the order of the rows, which the shards do not share. Such code is now refused in `COPY`, and in a write across shards other than an `INSERT` of one row. `constraints.sql` had a case that passed only because the row that checks came first. It now expects the refusal.
 
-**A closed schema.** A named constraint in a schema that the caller may not use was left out on the other shards. Three ways to follow a name in a closed schema were worked out, and none was built.
+**A closed schema.** A named constraint in a schema that the caller may not use was left out on the other shards. Three ways to follow a name in a closed schema were worked out.
 
 | Way | Fault |
 | --- | --- |
@@ -26,8 +26,8 @@
 
 Refusing such code was no choice: the usual function defers, writes one key's rows and returns, and always got right answers. Refusing a later write on another shard would stop two calls of it in one transaction.
 
-The first way is safe if the test goes by locks and not by names. Deferrable triggers are refused, and a foreign key's check changes to its table's owner. So only an exclusion constraint on an expression can run a user's code. A check of one can be waiting only if this transaction has written its table, and while it holds that lock nobody can add one. `sluice.set_closed_constraints` follows as the superuser, and refuses `IMMEDIATE` in that case alone. It drops the error's detail, since a forged note could otherwise read a key.
+The first way was then built, with a list of the checks that can run a user's code. A model testing it got the superuser's rights twice. A deferrable trigger is refused only when its statement has ended, so a `DO` block could make one and have it run. Once that was listed, the list was read by an old snapshot, which lacked another session's new exclusion constraint. Neither was released.
 
-That reasoning had a hole, which a model testing it found (`trigger-runs-as-superuser`). A deferrable trigger is refused only when its statement has ended. So a `DO` block could make one, fire it, and call that function, which ran it as the superuser. The function now refuses within a block that changes the schema, and also counts any deferrable trigger that is not PostgreSQL's or Sluice's own. `TestNoDeferredTriggerRunsAsTheSuperuser` in `test/schema` covers it.
+So only `DEFERRED` is followed as the superuser. For `IMMEDIATE` the session remembers which shards have not followed. After each later write it asks those whether they have written that constraint's tables, and refuses if so. That stops two calls for keys on different shards in one transaction. `test/schema/view_rights_test.go` covers both.
 
 **Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.

@@ -57,12 +57,32 @@ func TestARefreshFindsItsViewAsItsCaller(t *testing.T) {
 	s.Want("1|1|1|0|0", "SELECT * FROM m, n, mine, own.m a, own.n b")
 }
 
-func TestNoDeferredTriggerRunsAsTheSuperuser(t *testing.T) {
+func TestNoDeferredCheckRunsAsTheSuperuser(t *testing.T) {
 	_, tenant := withTenant(t)
 	tenant.Run("%s", "CREATE FUNCTION who() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'ran as %', current_user; END$$")
-	const fire = `CREATE CONSTRAINT TRIGGER w AFTER INSERT ON plain INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION who();
-		INSERT INTO plain VALUES (1); PERFORM sluice.set_closed_constraints(NULL, false)`
-	tenant.Run("CREATE PROCEDURE fire() LANGUAGE plpgsql AS 'BEGIN %s; END'", fire)
-	tenant.Fails("42501", inBlock(fire), "CALL fire()")
-	tenant.Run("DROP PROCEDURE fire")
+	_, err := tenant.Try("%s", inBlock("CREATE CONSTRAINT TRIGGER w AFTER INSERT ON plain INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION who()",
+		"INSERT INTO plain VALUES (1)", "PERFORM sluice.defer_closed_constraints(NULL)", "PERFORM sluice.follow_constraints('[[], [], false]', false)"))
+	if err == nil || !strings.Contains(err.Error(), "ran as "+schemaOf(t)) {
+		t.Errorf("it gave %v", err)
+	}
+	onShard(t, cluster, 0).Want("0", `SELECT count(*) FROM pg_proc WHERE prosecdef AND pronamespace = 'sluice'::regnamespace
+		AND prosrc ~* 'constraints_command(?!\(\w+, true\))|(;|begin|then)\s+set constraints[^;]*immediate'`)
+}
+
+func TestAClosedConstraintThatCodeMadeImmediateKeepsWritesToItsShard(t *testing.T) {
+	admin, tenant := withTenant(t)
+	admin.Run("%s", strings.ReplaceAll(`CREATE SCHEMA @; CREATE TABLE @.seat (k int CONSTRAINT taken UNIQUE INITIALLY DEFERRED);
+		SELECT create_distributed_table('@.seat', 'k');
+		CREATE FUNCTION sits(key int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO @.seat VALUES (key)';
+		CREATE FUNCTION insists(key int) RETURNS void LANGUAGE sql SECURITY DEFINER
+			AS 'INSERT INTO @.seat VALUES (key); SET CONSTRAINTS @.taken IMMEDIATE'`, "@", "closed_seats"))
+	defer admin.Run("DROP FUNCTION sits, insists; DROP SCHEMA closed_seats CASCADE")
+	far := admin.Run("SELECT min(k) FROM generate_series(2, 30) k WHERE sluice.shard_of(k) <> sluice.shard_of(1)")
+	for next, code := range map[string]string{"SELECT sits(1)": "23505", "SELECT sits(" + far + ")": "0A000", "SELECT sits(" + far + "); COMMIT": "0A000"} {
+		tenant.RunEach("BEGIN", "SELECT insists(1)")
+		tenant.Fails(code, next)
+		tenant.Run("ROLLBACK")
+	}
+	tenant.Fails("0A000", "SELECT sits("+far+"); SELECT insists(1); SELECT")
+	tenant.RunEach("BEGIN", "SELECT insists(1)", "INSERT INTO spread TABLE spread", "COMMIT", "SELECT sits("+far+")")
 }

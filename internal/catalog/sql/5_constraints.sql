@@ -30,43 +30,43 @@ CREATE FUNCTION sluice.constraints_command(constraints oid[], defers boolean) RE
       ELSE (SELECT string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint WHERE oid = ANY (constraints)) END
     || CASE WHEN defers THEN ' DEFERRED' ELSE ' IMMEDIATE' END, '');
 
-CREATE FUNCTION sluice.may_name_constraints(constraints oid[]) RETURNS boolean LANGUAGE sql STABLE
-  RETURN NOT EXISTS (SELECT FROM pg_constraint WHERE oid = ANY (constraints) AND NOT has_schema_privilege(connamespace, 'USAGE'));
+-- Those of some constraints that the caller may name, or the others.
+CREATE FUNCTION sluice.constraints_by_access(constraints oid[], may_name boolean) RETURNS oid[] LANGUAGE sql STABLE STRICT
+  RETURN ARRAY(SELECT oid FROM pg_constraint WHERE oid = ANY (constraints) AND has_schema_privilege(connamespace, 'USAGE') = may_name);
 
--- For constraints that only the code's own role could name. SET CONSTRAINTS ALL gives any role as much.
--- Of the checks that IMMEDIATE runs, a foreign key's changes to its table's owner. A user's code runs only for an exclusion constraint
--- on an expression, and for a deferrable trigger, which lasts until the end of the statement that made it.
--- One that is waiting has its table locked, so the test below cannot be outdated.
-CREATE FUNCTION sluice.set_closed_constraints(constraints oid[], defers boolean) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-DECLARE
-  schema text;
-  relation text;
-  broken text;
+-- For constraints that only the code's own role could name. Deferring runs no code, and SET CONSTRAINTS ALL gives any role as much.
+CREATE FUNCTION sluice.defer_closed_constraints(constraints oid[]) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  -- The gateway has not yet checked what a block has made, and calls this only afterwards.
-  IF sluice.changing() = 'block' THEN
-    RAISE insufficient_privilege USING MESSAGE = 'permission denied for function set_closed_constraints';
-  END IF;
-  PERFORM sluice.refuse(format('a constraint in a closed schema cannot be checked while %I may be waiting', conname), 'Grant USAGE on that schema to the caller.')
-  FROM pg_constraint c JOIN pg_trigger ON tgconstraint = c.oid LEFT JOIN pg_index ON indexrelid = conindid AND contype = 'x'
-  WHERE defers IS NOT TRUE AND tgdeferrable AND (NOT tgisinternal OR indexprs IS NOT NULL OR indpred IS NOT NULL)
-    AND tgrelid IN (SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND mode <> 'AccessShareLock');
-  EXECUTE sluice.constraints_command(constraints, defers);
-EXCEPTION WHEN integrity_constraint_violation THEN
-  -- The detail has values that the caller may have no right to read.
-  GET STACKED DIAGNOSTICS schema = SCHEMA_NAME, relation = TABLE_NAME, broken = CONSTRAINT_NAME;
-  RAISE USING ERRCODE = SQLSTATE, MESSAGE = SQLERRM, SCHEMA = schema, TABLE = relation, CONSTRAINT = broken;
+  EXECUTE sluice.constraints_command(constraints, true);
 END $$;
 
-CREATE FUNCTION sluice.follow_constraints(notes text, took_part boolean) RETURNS void LANGUAGE plpgsql AS $$
+-- IMMEDIATE runs checks, and with them users' code, so it is never followed with more rights than the caller's.
+-- A shard that has not followed it must not write what those constraints cover.
+CREATE FUNCTION sluice.check_unfollowed(constraints oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_constraint, unnest(ARRAY[conrelid, confrelid]) AS covered, pg_locks
+    WHERE oid = ANY (constraints) AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+      AND (relation = covered OR covered IN (SELECT relid FROM pg_partition_ancestors(relation))))
+  THEN
+    RAISE feature_not_supported USING HINT = 'Grant USAGE on that schema to the caller, or use SET CONSTRAINTS ALL.',
+      MESSAGE = 'code has made a constraint in a closed schema IMMEDIATE, and the transaction writes its table on another shard';
+  END IF;
+END $$;
+
+-- Returns the constraints that it could not follow.
+CREATE FUNCTION sluice.follow_constraints(notes text, took_part boolean) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   note record;
+  closed pg_catalog.oid[];
 BEGIN
   FOR note IN SELECT * FROM sluice.noted_constraints(notes, took_part) LOOP
-    IF sluice.may_name_constraints(note.constraints) THEN
-      EXECUTE sluice.constraints_command(note.constraints, note.defers);
+    closed := sluice.constraints_by_access(note.constraints, false);
+    EXECUTE sluice.constraints_command(sluice.constraints_by_access(note.constraints, true), note.defers);
+    CONTINUE WHEN closed[1] IS NULL;
+    IF note.defers THEN
+      PERFORM sluice.defer_closed_constraints(closed);
     ELSE
-      PERFORM sluice.set_closed_constraints(note.constraints, note.defers);
+      RETURN QUERY SELECT pg_catalog.unnest(closed);
     END IF;
   END LOOP;
 END $$;

@@ -30,9 +30,14 @@ func setsConstraints(p *plan.Plan) bool {
 	return false
 }
 
+// followsConstraints reports whether the shards must be asked about constraints after a statement.
+func (s *session) followsConstraints(p *plan.Plan) bool {
+	return setsConstraints(p) || s.tx.unfollowed != nil && mayWrite(p)
+}
+
 // following returns run, within withConstraints if the statement needs that.
 func (s *session) following(p *plan.Plan, run func() error) func() error {
-	if !setsConstraints(p) {
+	if !s.followsConstraints(p) {
 		return run
 	}
 	return func() error { return s.withConstraints(p, run) }
@@ -56,18 +61,11 @@ func (s *session) withConstraints(p *plan.Plan, run func() error) error {
 
 func (s *session) followConstraints(p *plan.Plan) error {
 	s.join(s.level())
-	ask := func(shard int, sql string, access shardwire.Access) ([]byte, error) {
-		return s.env.Ask(shard, shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once})
-	}
-	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true}
+	access := usesNoRows
 	own := map[int]string{}
 	var distinct []string
 	for _, shard := range s.reached() {
-		messages, err := ask(shard, "SELECT sluice.take_constraint_notes()", access)
-		if err != nil {
-			return err
-		}
-		rows, err := pgwire.Rows(messages)
+		rows, err := s.askOfConstraints(shard, "SELECT sluice.take_constraint_notes()", access)
 		if err != nil {
 			return err
 		}
@@ -86,7 +84,39 @@ func (s *session) followConstraints(p *plan.Plan) error {
 		}
 		tookPart := own[shard] != "" || copies || s.env.Sent[shard]
 		follow := "SELECT sluice.follow_constraints(" + sqltext.Literal(notes) + ", " + strconv.FormatBool(tookPart) + ")"
-		if _, err := ask(shard, follow, access); err != nil {
+		rows, err := s.askOfConstraints(shard, follow, access)
+		if err != nil {
+			return err
+		}
+		s.noteUnfollowed(shard, rows)
+	}
+	return s.checkUnfollowed()
+}
+
+var usesNoRows = shardwire.Access{Proved: true, Traceless: true, NoCode: true}
+
+func (s *session) askOfConstraints(shard int, sql string, access shardwire.Access) ([][][]byte, error) {
+	messages, err := s.env.Ask(shard, shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once})
+	if err != nil {
+		return nil, err
+	}
+	return pgwire.Rows(messages)
+}
+
+func (s *session) noteUnfollowed(shard int, rows [][][]byte) {
+	for _, row := range rows {
+		if s.tx.unfollowed == nil {
+			s.tx.unfollowed = map[int][]string{}
+		}
+		if oid := string(row[0]); !slices.Contains(s.tx.unfollowed[shard], oid) {
+			s.tx.unfollowed[shard] = append(s.tx.unfollowed[shard], oid)
+		}
+	}
+}
+
+func (s *session) checkUnfollowed() error {
+	for shard, oids := range s.tx.unfollowed {
+		if _, err := s.askOfConstraints(shard, "SELECT sluice.check_unfollowed('{"+strings.Join(oids, ",")+"}')", usesNoRows); err != nil {
 			return err
 		}
 	}

@@ -184,7 +184,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 		s.join(s.level())
 		return 0, txn.Restart("the schema has changed, and the statement now changes a setting")
 	}
-	if alone || !setsConstraints(first.portal.statement.plan) { // a commit checks every shard
+	if alone || !s.followsConstraints(first.portal.statement.plan) { // a commit checks every shard
 		return s.runTogether(steps, alone, thenCommit)
 	}
 	err = s.withConstraints(first.portal.statement.plan, func() error {
@@ -236,7 +236,7 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 	notifies := false
 	for i := range steps {
 		// A step that must be planned again, or is refused, or may set constraints or read its text, has its turn after these.
-		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || setsConstraints(steps[i].portal.statement.plan) || s.needsOwnText(steps[i].portal)) {
+		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || s.followsConstraints(steps[i].portal.statement.plan) || s.needsOwnText(steps[i].portal)) {
 			break
 		}
 		// Notifications from different shards are in the order of their batches.

@@ -55,6 +55,8 @@ type transaction struct {
 	lent []advisory.Lock
 	// serial numbers the portals, in order of creation.
 	serial int
+	// unfollowed has, by shard, the OIDs of constraints that code on another has made IMMEDIATE, and that the role may not name.
+	unfollowed map[int][]string
 }
 
 type modes struct {

@@ -211,23 +211,13 @@ CREATE TABLE constraints_closed.seat (k int, n int, CONSTRAINT taken UNIQUE (k, 
 sluice: SELECT create_distributed_table('constraints_closed.seat', 'k')
 CREATE FUNCTION sits(key int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO constraints_closed.seat VALUES (key, 1)'
 CREATE FUNCTION relaxes() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = constraints_closed AS 'SET CONSTRAINTS taken DEFERRED'
-CREATE FUNCTION insists() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SET CONSTRAINTS constraints_closed.taken IMMEDIATE'
 BEGIN
 SET LOCAL ROLE constraints_caller
 SELECT relaxes()
-SAVEPOINT seated
 SELECT sits(1), sits(1)
-error: SELECT insists()
-ROLLBACK TO seated
 SELECT sits(2), sits(2)
-error: SELECT insists()
-ROLLBACK TO seated
 SELECT sits(3), sits(3)
-error: SELECT insists()
-ROLLBACK TO seated
 SELECT sits(4), sits(4)
-error: SELECT insists()
-ROLLBACK TO seated
 ROLLBACK
 
 -- Blocks with DDL.
