@@ -124,6 +124,10 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	if code.AsksSession {
 		u.Add(asksSession)
 	}
+	namesTime := func(t routine.Name) bool { return c.namesTime(t.Name) }
+	if slices.ContainsFunc(types, c.ReadsClock) || slices.ContainsFunc(code.Types, namesTime) { // any assignment or RETURN may convert it
+		u.Asks = u.Asks.With(routine.ConversionSettings)
+	}
 	if c.followsPath(code) {
 		u.Asks = u.Asks.With("search_path")
 	}

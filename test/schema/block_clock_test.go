@@ -19,7 +19,7 @@ func TestWhatABlockMakesGetsTheTransactionsTimeAtOnce(t *testing.T) {
 
 func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
 	s := begin(t)
-	s.Run("CREATE TABLE stamps (word text, at timestamptz)")
+	s.Run("CREATE TABLE quoted_stamps (word text, at timestamptz)")
 	for text, want := range map[string]string{
 		`$a$it's localtime$b$ $a$`:                  "it's localtime$b$ ",
 		`$é$current_date$é$ || $$'$$`:               "current_date'",
@@ -33,9 +33,9 @@ func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
 	} {
 		body := "SELECT " + text + ", CURRENT_TIMESTAMP /* digits */ (6)"
 		s.RunEach("BEGIN", "SELECT pg_sleep(0.01)", `DO $do$ BEGIN
-			EXECUTE format('CREATE FUNCTION built(OUT text, OUT timestamptz) LANGUAGE sql AS %L', $q$`+body+`$q$);
-			INSERT INTO stamps SELECT * FROM built(); END $do$`)
-		if got := s.Run("SELECT word, at = now(), prosrc ~ 'sluice' FROM stamps, pg_proc WHERE oid = 'built'::regproc"); got != want+"|t|f" {
+			EXECUTE format('CREATE FUNCTION quoting(OUT text, OUT timestamptz) LANGUAGE sql AS %L', $q$`+body+`$q$);
+			INSERT INTO quoted_stamps SELECT * FROM quoting(); END $do$`)
+		if got := s.Run("SELECT word, at = now(), prosrc ~ 'sluice' FROM quoted_stamps, pg_proc WHERE oid = 'quoting'::regproc"); got != want+"|t|f" {
 			t.Errorf("%s gave %s", body, got)
 		}
 		s.Run("ROLLBACK")

@@ -10,7 +10,7 @@ import (
 )
 
 // built returns a statement for a block whose text neither the gateway nor a shard reads before it runs.
-func built(statement string) string { return executed(statement + " /**/") }
+func built(statement string) string { return executed(statement + ";;") }
 
 func executed(statement string) string {
 	return "EXECUTE 'ALTER TABLE ' || " + sqltext.Literal(statement[len("ALTER TABLE "):])
@@ -97,7 +97,7 @@ func TestOldRowsGetTheTransactionsTime(t *testing.T) {
 
 func TestABuiltCommandFillsAPlainTableWithTheTransactionsTime(t *testing.T) {
 	eachForm(t, func(s session, form func(...string) string) {
-		const columns = ` ADD a timestamptz DEFAULT current_timestamp, ADD "current_date" text DEFAULT 'it''s current_date' CHECK ("current_date" !~ '\d$'), -- it's a note
+		const columns = ` ADD a timestamptz DEFAULT current_timestamp, ADD "current_date" text DEFAULT 'it''s current_date' CHECK ("current_date" !~ '\d$'), /* it's */ -- it's a note
 			ADD b timestamp DEFAULT LOCALTIMESTAMP (3), ADD c text DEFAULT CURRENT_TIMESTAMP || '/' || gen_random_uuid()`
 		const bodies = "SELECT string_agg(prosrc, '' ORDER BY proname) FROM pg_proc WHERE pronamespace = current_schema::text::regnamespace"
 		s.RunEach("CREATE TABLE plain AS SELECT 1 k", `CREATE FUNCTION add_columns(target text, what text) RETURNS void LANGUAGE plpgsql AS $$

@@ -15,18 +15,17 @@ import (
 
 // mayConvertTimes reports whether the statement's rows may depend on the time zone and the styles of dates.
 func (a *analysis) mayConvertTimes() bool {
-	if a.reach.Code { // any assignment or RETURN may convert
-		return true
-	}
-	z := zoneUse{analysis: a, hasTimes: tree.Any(a.node, a.makesTime)}
-	hasPolicies := false
+	hasPolicies, readsTimes := false, false
 	for _, oid := range a.reached(a.relations()) {
 		if r := a.catalog.RelationByOID(oid); r != nil {
-			hasPolicies = hasPolicies || r.Policies != nil
-			z.hasTimes = z.hasTimes || r.ClockInReads || slices.ContainsFunc(r.Columns, func(c catalog.Column) bool { return a.catalog.ReadsClock(c.Type) })
+			hasPolicies = hasPolicies || len(r.Policies) > 0
+			readsTimes = readsTimes || r.ClockInReads || slices.ContainsFunc(r.Columns, func(c catalog.Column) bool { return a.catalog.ReadsClock(c.Type) })
 		}
 	}
-	return z.hasTimes && (hasPolicies || tree.Any(a.node, z.converts))
+	if (hasPolicies || a.reach.Code) && (readsTimes || a.reach.Clock) {
+		return true
+	}
+	return (readsTimes || tree.Any(a.node, a.makesTime)) && tree.Any(a.node, zoneUse{a}.converts)
 }
 
 // makesTime reports whether a node may give a time that is in no table.
@@ -44,11 +43,8 @@ func (a *analysis) makesTime(n *pg.Node) bool {
 // timeMakers leaves out the functions that routine.SettingsAsked counts wherever they are.
 var timeMakers = []string{"now", "transaction_timestamp", "statement_timestamp", "clock_timestamp", "timeofday", "make_date", "make_time", "make_timestamp", "timezone"}
 
-type zoneUse struct {
-	*analysis
-	// hasTimes says that some value in the statement may be a time.
-	hasTimes bool
-}
+// zoneUse looks at a statement in which some value may be a time.
+type zoneUse struct{ *analysis }
 
 // converts reports whether one node may convert a time among its operands.
 func (z zoneUse) converts(node *pg.Node) bool {
@@ -59,6 +55,8 @@ func (z zoneUse) converts(node *pg.Node) bool {
 		return n.JoinExpr.IsNatural || n.JoinExpr.UsingClause != nil
 	case *pg.Node_AExpr:
 		return !z.comparesLikes(n.AExpr) && z.usesTime(node)
+	case *pg.Node_AArrayExpr:
+		return len(n.AArrayExpr.Elements) > 1 && z.usesTime(node)
 	case *pg.Node_TypeCast:
 		return n.TypeCast.Arg.GetParamRef() == nil && z.usesTime(n.TypeCast.Arg)
 	case *pg.Node_FuncCall:
