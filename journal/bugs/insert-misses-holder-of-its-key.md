@@ -38,7 +38,7 @@
 | Inserts a unique name | Deletes by id | 0 | 3 |
 | Sets all columns, a unique one among them, as ORMs do | The same | 0 | 6 |
 
-The last four are needless, and not rare: with six clients, the third failed 38% of transactions. No text says which values a removed row had. Ending them takes the keys themselves, from the WAL or from a trigger on every table.
+The last four are needless, and not rare: with six clients, the third failed 38% of transactions. So do a `VALUES` of eight rows or more beside deletes, and under a trigger with `EXECUTE` an update of several rows. No text says which values a removed row had. Ending them takes the keys themselves, from the WAL or from a trigger on every table.
 
 **Sequences.** A sequence that cycles gives no new values, and the catalog says which do. One that is named at run time counts as cycling if any does.
 

@@ -68,6 +68,8 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 			remove, "INSERT INTO t VALUES (2)",
 		},
 		"part of a key":          {pairs, "DELETE FROM t WHERE a = 1", "INSERT INTO t VALUES (2, 1), (1, 2)"},
+		"selected rows":          {pairs, "DELETE FROM t WHERE b = 2", "INSERT INTO t (b, a) SELECT unnest(ARRAY[5, 2]), 1"},
+		"union":                  {pairs, "DELETE FROM t WHERE a = 1", "INSERT INTO t SELECT 2, 2 UNION ALL SELECT 1, 2"},
 		"part of one key in two": {pairs + "CREATE UNIQUE INDEX ON t (b)", "DELETE FROM t WHERE a = 1", "INSERT INTO t VALUES (2, 2)"},
 		"part that is assigned":  {pairs + "INSERT INTO t VALUES (2, 2)", "DELETE FROM t WHERE a = 1", "UPDATE t SET a = 1 WHERE a = 2"},
 		"dynamic SQL beside a keyed update": {
@@ -119,7 +121,7 @@ func TestADeferredCheckSeesWhoFreedItsKey(t *testing.T) {
 	s.do("CREATE TABLE @t_keys (id int UNIQUE INITIALLY DEFERRED); CREATE TABLE @t_sold (id int)")
 	s.do("CREATE FUNCTION @t_check() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'")
 	holder := s.another(1)
-	for id, check := range []string{"SET CONSTRAINTS ALL IMMEDIATE", "SELECT @t_check()"} {
+	for id, check := range []string{"SET CONSTRAINTS ALL IMMEDIATE", "SELECT @t_check()", "DO $$BEGIN SET CONSTRAINTS ALL IMMEDIATE; END$$"} {
 		with := func(sql string) string { return s.names.Replace(strings.ReplaceAll(sql, "#", fmt.Sprint(id))) }
 		s.do(with("INSERT INTO @t_keys VALUES (#)"))
 		holder.do(with("BEGIN; DELETE FROM @t_keys WHERE id = #; INSERT INTO @t_sold VALUES (#)"))
@@ -196,7 +198,7 @@ var (
 
 func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
-	const replaceTags = "DELETE FROM t WHERE owner = #; INSERT INTO t VALUES (#, 1), (#, 2)"
+	const replaceTags = "DELETE FROM t WHERE owner = #; INSERT INTO t VALUES (#, 1), (#, 2); INSERT INTO t SELECT #, unnest(ARRAY[3, 4])"
 	const enqueue = "CREATE FUNCTION enqueue(who int) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (DEFAULT, who)'"
 	for name, n := range map[string]neighbours{
 		"job queue":                           {ownedRows, between(insertDrawn), between("DELETE FROM t WHERE owner = #")},

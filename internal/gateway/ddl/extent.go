@@ -24,7 +24,7 @@ func onTables(locks, writes shardwire.Tables) shardwire.Access {
 func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	tables := func(way catalog.Touch) shardwire.Tables { return c.before.Tables(u.Footprint, way) }
 	s := c.own()
-	s.Access.Uses = u.Footprint.Uses(nil)
+	s.Access.Uses, s.Access.Settles = u.Footprint.Uses(nil), u.SetsConstraints
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
 	if c.before.Tables(u.Footprint, catalog.Locks) != 0 {
 		s.Access.Locks = shardwire.AllTables

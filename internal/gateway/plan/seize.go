@@ -89,6 +89,12 @@ func (a *analysis) storedRows(q *scope.Query) (stored []map[string]physical.Key)
 		return append(stored, a.knownColumns(q.Target))
 	}
 	rows := valuesOf(insert)
+	if targets := insert.SelectStmt.GetSelectStmt().GetTargetList(); targets != nil && insert.SelectStmt.GetSelectStmt().GroupClause == nil {
+		rows = []*pg.List{{}} // a constant in it is that of all its rows, unless a grouping set leaves it out
+		for _, target := range targets {
+			rows[0].Items = append(rows[0].Items, target.GetResTarget().Val)
+		}
+	}
 	if len(rows) > maxSeizedRows || fillsParts(insert) || ignoresValues(insert) {
 		return nil
 	}
