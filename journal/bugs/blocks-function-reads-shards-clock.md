@@ -22,7 +22,9 @@ That refusal.
 
 Such a function still read shard 0's clock where the block used it on plain or reference tables. So did a default, view or `RETURN` body that the block had just made, as in a migration that creates a table and seeds it. Refusing that would stop ordinary migrations. The event trigger now binds what a command has stored as soon as that ends. A body that is kept as text gets the calls written in, with a mark, and has them taken out when the block ends. `TestWhatABlockMakesGetsTheTransactionsTimeAtOnce` covers it.
 
-At first a built body was passed over if it had a dollar quote, an `E''` escape or a `/* */` comment, which one regular expression cannot read. `sluice.masked` now scans those in a loop. `TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes` covers it.
+At first a built body was passed over if it had a dollar quote, an `E''` escape or a `/* */` comment, which one regular expression cannot read. `sluice.masked` now scans those in a loop. `TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes` covers it. It goes by an array of characters. Searching the remaining text for each quote was tried first, and took over 20 s for a body of 66 KB with 4,500 quotes and comments.
+
+**Open,** as `built-function-converts-by-shards-clock`: until its block ends, such a function reads `'now'` and `'today'` from shard 0's clock. Finding its conversions takes the gateway's parser.
 
 ## Test
 

@@ -1,6 +1,10 @@
 package schema_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
 
 func TestWhatABlockMakesGetsTheTransactionsTimeAtOnce(t *testing.T) {
 	s := begin(t)
@@ -40,4 +44,14 @@ func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
 		}
 		s.Run("ROLLBACK")
 	}
+}
+
+func TestABuiltFunctionThatTurnsTextIntoATime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE converted_stamps (at timestamptz)", "BEGIN", "SELECT pg_sleep(0.01)", inBlock(
+		"EXECUTE format('CREATE FUNCTION converting(word text) RETURNS timestamptz LANGUAGE plpgsql AS %L', 'BEGIN RETURN word; END')",
+		"INSERT INTO converted_stamps SELECT converting('no' || 'w')"))
+	same := s.Run("SELECT at = now() FROM converted_stamps")
+	s.Run("ROLLBACK")
+	testcluster.KnownBug(t, "built-function-converts-by-shards-clock", same == "f")
 }

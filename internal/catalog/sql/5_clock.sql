@@ -161,36 +161,61 @@ END $$;
 CREATE FUNCTION sluice.masked(source text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $body$
 DECLARE
-  rest text COLLATE "C" := source;
-  mask text := '';
-  opener text;
-  size integer;
+  -- A place in text would have to be counted from its start each time.
+  c text[] COLLATE "C" := string_to_array(source, NULL);
+  size CONSTANT integer := cardinality(c);
+  letter CONSTANT text := '\w|[^\x01-\x7f]';
+  first integer := 1;
+  last integer;
   depth integer;
+  tag_size integer;
+  matched integer;
+  escapes boolean := false;
 BEGIN
-  LOOP
-    size := regexp_instr(rest, $r$['"]|--|/\*|(?<![\w$]|[^\x01-\x7f])([Ee]'|[$](?!\d)(\w|[^\x01-\x7f])*[$])$r$);
-    EXIT WHEN size = 0;
-    mask := mask || left(rest, size - 1);
-    rest := substr(rest, size);
-    opener := left(rest, 1);
-    IF opener = '$' THEN
-      opener := substring(rest FROM '^[$][^$]*[$]');
-      size := nullif(strpos(substr(rest, length(opener) + 1), opener), 0) - 1 + 2 * length(opener);
-    ELSIF opener = '/' THEN
-      size := 2;
-      depth := 1;
-      WHILE depth > 0 AND size IS NOT NULL LOOP
-        size := nullif(regexp_instr(rest, '/\*|\*/', size + 1), 0) + 1;
-        depth := depth + CASE substr(rest, size, 1) WHEN '*' THEN 1 ELSE -1 END;
+  WHILE first <= size LOOP
+    last := first + 1;
+    IF c[first] IN ('''', '"') THEN
+      WHILE c[last] <> c[first] LOOP
+        last := last + CASE WHEN escapes AND c[first] = '''' AND c[last] = '\' THEN 2 ELSE 1 END;
       END LOOP;
-    ELSE -- a string with escapes may go on in another, on a later line
-      size := length(substring(rest FROM $r$^(?:'[^']*'|"[^"]*"|--[^\n\r]*|[Ee]'(?:[^'\\]|\\.|''|'(?:\s|--[^\n\r]*[\n\r])+')*')$r$));
+    ELSIF c[first] || c[last] = '--' THEN
+      WHILE c[last] NOT IN (chr(10), chr(13)) LOOP
+        last := last + 1;
+      END LOOP;
+    ELSIF c[first] || c[last] = '/*' THEN
+      depth := 1;
+      WHILE depth > 0 AND last < size LOOP
+        last := last + 1;
+        IF c[last] || c[last + 1] IN ('/*', '*/') THEN
+          depth := depth + CASE c[last] WHEN '/' THEN 1 ELSE -1 END;
+          last := last + 1;
+        END IF;
+      END LOOP;
+    ELSIF c[first] = '$' AND c[last] !~ '\d' THEN
+      WHILE c[last] <> '$' LOOP
+        last := last + 1;
+      END LOOP;
+      tag_size := last - first + 1;
+      matched := 0;
+      WHILE matched < tag_size AND last < size LOOP
+        last := last + 1;
+        matched := CASE c[last] WHEN c[first + matched] THEN matched + 1 WHEN '$' THEN 1 ELSE 0 END;
+      END LOOP;
+    ELSE
+      -- A string with escapes may go on in another, after spaces and comments.
+      escapes := lower(c[first]) || c[last] = 'e''' OR escapes AND c[first] ~ '\s';
+      WHILE c[first] ~ letter AND (c[last] ~ letter OR c[last] = '$') LOOP
+        last := last + 1;
+      END LOOP;
+      first := last;
+      CONTINUE;
     END IF;
-    size := coalesce(size, length(rest));
-    mask := mask || repeat(CASE WHEN opener IN ('-', '/') THEN ' ' ELSE '"' END, size);
-    rest := substr(rest, size + 1);
+    FOR i IN REVERSE least(last, size)..first LOOP
+      c[i] := CASE WHEN c[first] IN ('-', '/') THEN ' ' ELSE '"' END;
+    END LOOP;
+    first := last + 1;
   END LOOP;
-  RETURN mask || rest;
+  RETURN array_to_string(c, '');
 END $body$;
 
 -- Writes those calls out around CURRENT_TIMESTAMP and its kin, with a mark after each part that it adds.
@@ -204,7 +229,7 @@ BEGIN
       CASE WHEN token ~ '\(' THEN least(substring(token FROM '\(\s*(\d+)')::integer, 6) END AS digits
     FROM (
       SELECT parts[1] COLLATE "C", (sum(length(parts[1])) OVER (ORDER BY n) - length(parts[1]) + 1)::integer
-      FROM regexp_matches(sluice.masked(source) COLLATE "C", '(?:\.\s*|[Aa][Ss]\s+)?(?:[\w$]|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|.', 'g') WITH ORDINALITY AS m (parts, n)
+      FROM regexp_matches(sluice.masked(source) COLLATE "C", '(?:\.\s*|[Aa][Ss]\s+)?(?:[\w$]|[^\x01-\x7f])+(?:\s*\(\s*\d{1,4}\s*\))?|[ "]+|.', 'g') WITH ORDINALITY AS m (parts, n)
     ) AS tokens (token, start) WHERE token ~* '^(current_|localtime)' ORDER BY start DESC
   LOOP
     CONTINUE WHEN k.type IS NULL;

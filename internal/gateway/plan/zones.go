@@ -30,7 +30,7 @@ func (a *analysis) mayConvertTimes() bool {
 
 // makesTime reports whether a node may give a time that is in no table.
 func (a *analysis) makesTime(n *pg.Node) bool {
-	if p := n.GetParamRef(); p != nil {
+	if p := n.GetParamRef(); p != nil && int(p.Number) <= a.params+len(a.extra) {
 		source := a.arg(int(p.Number)).Source
 		return source == physical.TransactionTime || source == physical.StatementTime
 	}
