@@ -57,7 +57,13 @@ func zeroPage(ctx context.Context, j *Injector) error {
 	}
 	j.hold(ctx, 100, 3000)
 	j.awaitHealthy(ctx)
-	j.awaitMending(ctx, n, file, func() bool { return has(n.Name) || !slices.ContainsFunc(group, has) })
+	j.awaitMending(ctx, n, file, func() bool {
+		if !has(n.Name) {
+			j.noteSuccessors(ctx)
+			j.checkpoint(ctx, n.Shard) // replay may have mended the page in the buffers only
+		}
+		return has(n.Name) || !slices.ContainsFunc(group, has)
+	})
 	return err
 }
 
