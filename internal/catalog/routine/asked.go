@@ -15,7 +15,7 @@ type SettingNames string
 const AllSettings SettingNames = "*"
 
 // ConversionSettings decide how values become text or local times, and back.
-const ConversionSettings SettingNames = "bytea_output datestyle extra_float_digits intervalstyle lc_monetary lc_numeric lc_time timezone"
+const ConversionSettings SettingNames = "bytea_output datestyle extra_float_digits intervalstyle lc_monetary lc_numeric lc_time quote_all_identifiers timezone xmlbinary"
 
 // With returns the union of two sets.
 func (n SettingNames) With(more SettingNames) SettingNames {
@@ -36,7 +36,7 @@ func (n SettingNames) Has(name string) bool {
 var (
 	// converts matches the built-in functions, and the types in casts, that may go by the ConversionSettings.
 	converts = regexp.MustCompile(`^(to_(char|date|timestamp|number)|date(_\w+)?|extract|age|make_timestamptz|time(stamp)?(tz)?|interval|money|` +
-		`text|varchar|bpchar|name|citext|hstore|concat(_ws)?|format|quote_(literal|nullable)|array_to_string|\w*to_jsonb?|jsonb?_(build_\w+|\w*agg))$`)
+		`text|varchar|bpchar|name|citext|hstore|concat(_ws)?|format|quote_(literal|nullable|ident)|jsonb_path_\w+_tz|array_to_string|\w*to_jsonb?|jsonb?_(build_\w+|\w*agg))$`)
 	parsesWords   = regexp.MustCompile(`to_ts(vector|query)$|^ts_headline$`)
 	followsSchema = regexp.MustCompile(`^(current_schemas?|(to_)?reg(class|type|proc|procedure)|pg_\w+_is_visible)$`)
 )
