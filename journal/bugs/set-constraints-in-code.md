@@ -31,3 +31,5 @@ The first way was then built, with a list of the checks that can run a user's co
 So only `DEFERRED` is followed as the superuser. For `IMMEDIATE` the session remembers which shards have not followed. After each later write it asks those whether they have written that constraint's tables, and refuses if so. That stops two calls for keys on different shards in one transaction. `test/schema/view_rights_test.go` covers both.
 
 **Tests.** `constraints.sql` in `test/sql`, and `TestSetConstraintsInAFunctionThatAlsoUsesATable` in `test/transactions`. `TestAHandlerOfAConstraintThatAnotherShardBreaks` is expected to fail.
+
+**The refusal is too wide.** A model that tested it called a function twice in one transaction, for keys on two shards. The function defers a constraint in a closed schema, writes, and makes it `IMMEDIATE`. The second call gets 0A000, where 0.3.0 was right. The session's list of unfollowed constraints only grows: it should lose a shard whose own code has set that mode, and follow `ROLLBACK TO`.
