@@ -41,7 +41,7 @@ Tests still rest on the product's own limits, chiefly the 10 s of `sluice.retry_
 
 ## The long tests
 
-CI now has 32 cores, and runs `make test-long-ci` beside the tests of races and versions. These times are from a machine with a load of 100 to 300.
+With 32 cores, CI began to run the long tests beside the tests of races and versions. These times are from a machine with a load of 100 to 300.
 
 | Part | Runs | Time | In CI |
 | --- | --- | --- | --- |
@@ -55,3 +55,25 @@ CI now has 32 cores, and runs `make test-long-ci` beside the tests of races and 
 The points found [one bug](bugs/third-loss-is-not-mended.md), and the first failure in `test/failover` [another](bugs/cut-beside-checkpoint-excused.md). In the second, two tests could not find their marked record: 100 MB of WAL within a second had pushed its segment out. The likely writer is their own scan for the row, which logs hints on a new primary. They now ask by key. That cause was not proved.
 
 Of eight later runs of `test/failover`, two failed. One, on a slow disk, had two causes. Both standbys took 7 s to restart, so a primary that had stepped down rightly won again, and the test waited for another. It now allows that after a gap of 5 s. And a test of an open bug did not show it; that bug is fixed. The other run found [a real gap](bugs/cut-beside-checkpoint-excused.md). Four runs after those fixes passed, in 12 minutes each.
+
+## Side by side
+
+CI had grown to 29 minutes on 32 mostly idle cores. About 620 cluster tests ran one after another in five packages, and the long tests only after those. The aim is 12 minutes.
+
+| Way | Finding |
+| --- | --- |
+| `t.Parallel` with a pool of clusters | Not tried. Every test names its package's cluster as a global, and some set the environment. |
+| Each package starts several copies of itself | Not tried. No limit would cover all packages, and a starved cluster fails over. |
+| One program cuts all packages into batches, each with a process and a cluster | Chosen, as `test/run`. No test had to change. |
+
+| Run | Time |
+| --- | --- |
+| The standard and long tests of 0.3.0, in no order, beside other work | 9.5 min |
+| All suites, with the new tests of locks, damage and age, beside eight other jobs | 20 min |
+| The same, nearly alone | 16 min, of which the last 2.5 were one batch of new tests that had no recorded times |
+
+The last run took 22,000 s of processor time, or 11.5 minutes of all cores. So order can gain little more, and **12 minutes needs cheaper tests**. The longest are the 100,000 reads, the generated migrations and the simulation's planted bugs. The first minutes have a load of over 200, since a batch counts as one job however many processors it uses. `TestNothingThatPostgresWritesContradictsTheWAL` passed its limit of two minutes there once, beside other work, so its recorded time is set low to start it later. Weights would be the better cure.
+
+The gateway's sessions have almost no unit tests, so `-race` on those would show nothing. A test that is built with it now builds its nodes so too. A planted race failed the run, and the next run found a real one: the scrub used a directory's descriptor while the node closed it.
+
+Batches also showed a test that passed only while no other had left a distributed table.

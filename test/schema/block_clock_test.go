@@ -22,7 +22,8 @@ func TestWhatABlockMakesGetsTheTransactionsTimeAtOnce(t *testing.T) {
 }
 
 func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
-	s := begin(t)
+	// Beside another test's distributed table, the string that goes on after a comment is refused.
+	s := testcluster.Start(t, testcluster.Options{Gateways: 1}).Session(t, 0)
 	s.Run("CREATE TABLE quoted_stamps (word text, at timestamptz)")
 	for text, want := range map[string]string{
 		`$a$it's localtime$b$ $a$`:                  "it's localtime$b$ ",

@@ -74,7 +74,6 @@ func TestLossOfPowerOnAllMembersRaisesNoAlarm(t *testing.T) {
 			t.Parallel()
 			a, b := pair(t, smallOptions(t, setting), smallOptions(t, setting))
 			a.needGuard()
-			a.ctx, b.ctx = t.Context(), t.Context() // a busy machine takes long over so many steps
 			a.sql(everyKindOfRelation)
 			random := rand.New(rand.NewPCG(uint64(seed)+*seeds, 2))
 			work := func() {

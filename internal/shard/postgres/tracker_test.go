@@ -206,7 +206,6 @@ func TestNothingThatPostgresWritesContradictsTheWAL(t *testing.T) {
 				return o
 			}
 			a, b := pair(t, small(), small())
-			a.ctx, b.ctx = t.Context(), t.Context() // a busy machine takes long over so many steps
 			a.sql(everyKindOfRelation)
 			random, term := rand.New(rand.NewPCG(uint64(seed)+*seeds, 1)), uint64(2)
 			for step := range 240 {
