@@ -20,7 +20,16 @@ Another model then showed two more. In `write-with-commit-misses-locker` the com
 
 A cursor that is closed before its end gets no final answer from its shard, so its gateway never learns that it was outdated. Counting every such cursor as outdated would bring back the second bug for all of them. Failing it on the shard would end exports that merely follow a migration.
 
-That model also saw a `STABLE` SQL function miss the holder at `READ COMMITTED`, once its transaction had written. It left no script, and the cause was not looked for.
+That model also saw a `STABLE` SQL function miss the holder at `READ COMMITTED`, once its transaction had written. That is PostgreSQL's own answer. Its manual gives such a function the snapshot of the calling query, and the function takes its table's lock later. I played nine kinds of call on distributed and plain tables, beside one PostgreSQL 15:
+
+| The call sees the holder's commit | PostgreSQL, as text | PostgreSQL, with a kept plan | Sluice, first in its transaction | Sluice, after a write on that shard |
+| --- | --- | --- | --- | --- |
+| `STABLE`, a quoted SQL body, in `SELECT`, `INSERT` or `UPDATE` | yes | no | yes | no |
+| `STABLE`, PL/pgSQL or `RETURN` | no | no | yes | no |
+| `STABLE`, a set that is inlined | yes | no | yes | yes |
+| `VOLATILE` | yes | yes | yes | yes |
+
+The first "yes" is an accident: the planner parses the body to see whether it can be inlined, and so waits before the snapshot is taken. A shard keeps its plans, and so answers as the second column does. A scan that called the function on all shards twice kept its old snapshot, and its commit then got 40001, as the rule says. Failing the other cases too would give 40001 where PostgreSQL never does, and planning each call anew would mend one row of the table. So it stays, and the manual says so. `TestFunctionBehindALockAnswersAsPostgresCan` compares both servers.
 
 **Cost.** A transaction whose snapshot is older than such a locker's commit, and that reads the locked table across shards and writes what the locker read, gets 40001 even if the locker changed nothing that it saw.
 
