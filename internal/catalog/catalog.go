@@ -99,8 +99,6 @@ type Catalog struct {
 	// objects are the decoded rows of sluice.objects, which later versions share.
 	objects  map[string]any
 	revision uint64
-	// cycling are the sequences that cycle.
-	cycling []*Relation
 }
 
 // TemporaryTable is a table that lasts no longer than its transaction.
@@ -162,9 +160,6 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
 		c.Deferrable = c.Deferrable || r.Deferrable
 		c.addGlobalKeys(r)
-		if r.Cycles {
-			c.cycling = append(c.cycling, r)
-		}
 	}
 	c.markSharedSequences()
 	for _, given := range contents.Functions {

@@ -71,22 +71,15 @@ func (r *Relation) hidesKeys() bool { return r.Kind == View || r.Through != nil 
 
 // freshColumns returns the columns to which an insert gives only values that no row has had.
 func (c *Catalog) freshColumns(r *Relation, in routine.Insertion) (names []string) {
-	drawsRepeats := slices.ContainsFunc(c.cycling, func(s *Relation) bool {
-		return slices.Contains(in.Sequences, s.Name) || slices.Contains(in.Sequences, routine.AnySequence)
-	})
 	for i := range r.Columns {
 		column := &r.Columns[i]
 		fill := in.FillOf(column.Name, i)
-		fresh := fill == routine.Fresh && !drawsRepeats || fill == routine.Defaulted && c.hasFreshDefault(r, column)
+		fresh := fill == routine.Fresh || fill == routine.Defaulted && slices.Contains(r.freshDefaults, column.Name)
 		if fresh && !c.TriggersChange(r, column.Name) {
 			names = append(names, column.Name)
 		}
 	}
 	return names
-}
-
-func (c *Catalog) hasFreshDefault(r *Relation, column *Column) bool {
-	return slices.Contains(r.freshDefaults, column.Name) && !slices.Contains(c.cycling, c.relationByOID[column.Sequence])
 }
 
 // changesKey reports whether a write may update a row's entry in u.

@@ -71,8 +71,6 @@ type Relation struct {
 	ColumnGrants bool
 	// Shared marks a sequence that other shards than 0 draw from; see Relation.DrawsAnywhere.
 	Shared bool
-	// Cycles marks a sequence that starts again at its end.
-	Cycles bool
 	// Reads and Calls are the OIDs of the relations and users' functions that a view's query
 	// or a table's policies use. Computes are the functions in constraints, indexes and generated columns.
 	Reads, Calls, Computes []uint32

@@ -40,8 +40,6 @@
 
 The last four are needless, and not rare: with six clients, the third failed 38% of transactions. So do a `VALUES` of eight rows or more beside deletes, and under a trigger with `EXECUTE` an update of several rows. No text says which values a removed row had. Ending them takes the keys themselves, from the WAL or from a trigger on every table.
 
-**Sequences.** A sequence that cycles gives no new values, and the catalog says which do. One that is named at run time counts as cycling if any does.
-
-**What stays,** as `drawn-key-misses-holder`. A sequence may be behind its table: it was set back, or a client chose a key ahead of it. An insert then gets 23505, unless that very row was just removed, and in that case it misses the remover's commit. No text shows it. Counting all drawn keys would restart every job queue. Marking a sequence at `setval` would do so after each restore of a dump, and would miss chosen keys. As above, it takes the keys themselves.
+**Sequences.** The first narrowing was wrong for them, and was listed as `drawn-key-misses-holder`. A sequence may be behind its table: it was set back, or a client chose a key ahead of it. An insert then gets 23505, unless that very row was just removed, and in that case it missed the remover's commit. No text shows it. Marking a sequence at `setval` would restart job queues after each restore of a dump, and would miss chosen keys. So a drawn key now counts as any other, and only UUIDs are new. That adds inserts with a serial key beside deletes to the needless restarts, in 3 orders of 20.
 
 **Tests.** `TestEveryWayToStoreAKeySeesWhoFreedIt`, `TestADeferredCheckSeesWhoFreedItsKey`, `TestWritesOfOtherKeysRestartNobody`, `TestAKeyFromASequenceThatIsBehindItsTable` and `TestWritesOfKeysThatClaimsCannotTellApart` in `test/transactions`.

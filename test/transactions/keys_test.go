@@ -112,8 +112,22 @@ func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
 
 func TestAKeyFromASequenceThatIsBehindItsTable(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
-	k := takeover{"CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (1)", "DELETE FROM t", "INSERT INTO t DEFAULT VALUES"}
-	testcluster.KnownBug(t, "drawn-key-misses-holder", k.misses(t, c))
+	const table = "CREATE TABLE t (id serial PRIMARY KEY, n int);"
+	const chosen, setBack = "INSERT INTO t VALUES (1);", "INSERT INTO t DEFAULT VALUES; SELECT setval('t_id_seq', 1, false);"
+	for name, k := range map[string]takeover{
+		"chosen key":  {table + chosen, "DELETE FROM t", "INSERT INTO t DEFAULT VALUES"},
+		"set back":    {table + setBack, "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (nextval('t_id_seq'))"},
+		"new key":     {table + chosen, "UPDATE t SET id = 7", "INSERT INTO t (n) VALUES (1) ON CONFLICT DO NOTHING"},
+		"in code":     {table + chosen + "CREATE FUNCTION f() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'", "DELETE FROM t", "SELECT f()"},
+		"distributed": {table + "SELECT create_distributed_table('t', 'id');" + chosen, "DELETE FROM t", "INSERT INTO t (n) VALUES (1)"},
+		"global key":  {table + "SELECT create_distributed_table('t', 'n'); INSERT INTO t VALUES (1, 1)", "DELETE FROM t", "INSERT INTO t (n) VALUES (2)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if k.misses(t, c) {
+				t.Error("the taker has missed the holder's commit")
+			}
+		})
+	}
 }
 
 func TestADeferredCheckSeesWhoFreedItsKey(t *testing.T) {
@@ -199,11 +213,7 @@ var (
 func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	const replaceTags = "DELETE FROM t WHERE owner = #; INSERT INTO t VALUES (#, 1), (#, 2); INSERT INTO t SELECT #, unnest(ARRAY[3, 4])"
-	const enqueue = "CREATE FUNCTION enqueue(who int) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (DEFAULT, who)'"
 	for name, n := range map[string]neighbours{
-		"job queue":                           {ownedRows, between(insertDrawn), between("DELETE FROM t WHERE owner = #")},
-		"queue in a function":                 {ownedRows + enqueue, between("SELECT enqueue(#)"), between(deleteOwn)},
-		"beside a ring":                       {ownedRows + "CREATE SEQUENCE ring CYCLE", between("INSERT INTO t VALUES (nextval('t_id_seq'), #)"), between("DELETE FROM t WHERE owner = #")},
 		"given keys":                          {ownedRows, between(insertGiven + ", (200#, #)"), between(deleteOwn)},
 		"mutexes":                             {ownedRows, between(insertGiven + " ON CONFLICT DO NOTHING"), between(insertGiven + "; DELETE FROM t WHERE id = 100#")},
 		"cascade":                             {ownedRows + "CREATE TABLE c (id int REFERENCES t ON DELETE CASCADE)", between(insertGiven), between(deleteOwn)},
@@ -212,10 +222,6 @@ func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 		"audited dynamically":                 {dynamicallyAudited, between(insertDrawn), between(updateOwn)},
 		"indexed column, audited dynamically": {dynamicallyAudited + "; CREATE INDEX ON t (n)", between(updateOwn), between(updateOwn + "; " + strings.Replace(updateOwn, "1", "2", 1))},
 		"children replaced":                   {"CREATE TABLE t (owner int, tag int, PRIMARY KEY (owner, tag)); INSERT INTO t SELECT g, 1 FROM generate_series(1, 99) g", between(replaceTags), between(replaceTags)},
-		"one tenant": {
-			"CREATE TABLE t (k int, id serial, owner int, PRIMARY KEY (k, id)); SELECT create_distributed_table('t', 'k'); INSERT INTO t (k) SELECT 1 FROM generate_series(1, 99)",
-			between("INSERT INTO t (k, owner) VALUES (1, #); INSERT INTO t VALUES (1, 100#)"), between("DELETE FROM t WHERE k = 1 AND id = #"),
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if n.restarts(t, c) > 0 {
@@ -228,7 +234,15 @@ func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 func TestWritesOfKeysThatClaimsCannotTellApart(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	const uniqueNames, saveAll = ownedRows + "CREATE UNIQUE INDEX ON t (name)", "UPDATE t SET name = '#', n = 1 WHERE id = #"
+	const enqueue = "CREATE FUNCTION enqueue(who int) RETURNS void LANGUAGE sql AS 'INSERT INTO t VALUES (DEFAULT, who)'"
 	for name, n := range map[string]neighbours{
+		"job queue":           {ownedRows, between(insertDrawn), between("DELETE FROM t WHERE owner = #")},
+		"queue in a function": {ownedRows + enqueue, between("SELECT enqueue(#)"), between(deleteOwn)},
+		"beside a ring":       {ownedRows + "CREATE SEQUENCE ring CYCLE", between("INSERT INTO t VALUES (nextval('t_id_seq'), #)"), between("DELETE FROM t WHERE owner = #")},
+		"one tenant": {
+			"CREATE TABLE t (k int, id serial, owner int, PRIMARY KEY (k, id)); SELECT create_distributed_table('t', 'k'); INSERT INTO t (k) SELECT 1 FROM generate_series(1, 99)",
+			between("INSERT INTO t (k, owner) VALUES (1, #); INSERT INTO t VALUES (1, 100#)"), between("DELETE FROM t WHERE k = 1 AND id = #"),
+		},
 		"delete without a key":  {ownedRows, between(insertGiven), between("DELETE FROM t WHERE owner = #")},
 		"delete by another key": {uniqueNames, between(insertDrawn), between(deleteOwn)},
 		"update of all columns": {uniqueNames, between(saveAll), between(saveAll)},

@@ -16,7 +16,7 @@ const (
 	Chosen Fill = iota
 	// Defaulted is the column's default.
 	Defaulted
-	// Fresh is one that no row has had, unless it comes from a sequence that cycles.
+	// Fresh is one that no row has had.
 	Fresh
 )
 
@@ -27,8 +27,6 @@ type Insertion struct {
 	Fills   []Fill
 	// Rest is for the other columns.
 	Rest Fill
-	// Sequences are those from which it draws Fresh values, by their bare names or as AnySequence.
-	Sequences []string
 }
 
 // FillOf returns the Fill of the column that has this name and position in its table.
@@ -48,8 +46,7 @@ func (in Insertion) FillOf(name string, position int) Fill {
 // InsertionOf reads an INSERT.
 func InsertionOf(insert *pg.InsertStmt) Insertion {
 	rows, known := insertedRows(insert)
-	expectsRepeats := insert.OnConflictClause.GetTargetList() != nil // as from a sequence that is behind its table
-	if expectsRepeats || !known && insert.Cols == nil {
+	if !known && insert.Cols == nil {
 		return Insertion{}
 	}
 	in := Insertion{Rest: Defaulted}
@@ -62,9 +59,6 @@ func InsertionOf(insert *pg.InsertStmt) Insertion {
 				in.Fills = append(in.Fills, Fresh)
 			}
 			in.Fills[i] = min(in.Fills[i], fillBy(value))
-			if name := sequenceOf(value); name != "" && !slices.Contains(in.Sequences, name) {
-				in.Sequences = append(in.Sequences, name)
-			}
 		}
 	}
 	return in
@@ -89,22 +83,8 @@ func insertedRows(insert *pg.InsertStmt) (rows [][]*pg.Node, known bool) {
 }
 
 // generators are the functions, built in or from uuid-ossp, that give no value twice.
-var generators = []string{"nextval", "gen_random_uuid", "uuidv4", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc", "uuid_generate_v4"}
-
-// AnySequence stands for one that is named only at run time.
-const AnySequence = "*"
-
-// sequenceOf returns the sequence that a value comes straight from, or "".
-func sequenceOf(value *pg.Node) string {
-	call := withoutCasts(value).GetFuncCall()
-	if nameOf(call.GetFuncname()).Name != "nextval" || len(call.Args) != 1 {
-		return ""
-	}
-	if named := Statement("TABLE " + constantOf(call.Args[0]).GetSval().GetSval()).GetSelectStmt().GetFromClause(); named != nil {
-		return named[0].GetRangeVar().GetRelname()
-	}
-	return AnySequence
-}
+// A sequence is none: it may cycle, or be behind its table.
+var generators = []string{"gen_random_uuid", "uuidv4", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc", "uuid_generate_v4"}
 
 // withoutCasts leaves those that may round or cut the value.
 func withoutCasts(value *pg.Node) *pg.Node {
