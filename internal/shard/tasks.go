@@ -246,6 +246,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 		return nil
 	})
 	group.Go(awaitBarrier)
+	group.Go(func() error { n.fitTempLimit(ctx); return nil })
 	ready := func() {
 		group.Go(func() error {
 			if err := finishCheck(); err != nil {
@@ -267,8 +268,18 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
 		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Rounds: n.startRounds(ctx, task.Term), AwaitBarrier: awaitBarrier, Ready: ready,
-		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut,
+		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead,
 	})
+}
+
+// fitTempLimit keeps the limit on temporary files in step with the disk's free space, until ctx ends.
+func (n *node) fitTempLimit(ctx context.Context) {
+	const interval = 5 * time.Second
+	for rest(ctx, interval) {
+		if err := n.postgres.FitTempLimit(); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot renew the limit on temporary files", "error", err)
+		}
+	}
 }
 
 // prepareForRejoins spares members a whole new copy where it can.

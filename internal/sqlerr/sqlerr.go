@@ -23,6 +23,7 @@ const (
 	CodeUnsupported = "0A000"
 	CodeLimit       = "54000"
 	CodeCanceled    = "57014"
+	CodeCrashed     = "57P02"
 	CodeInternal    = "XX000"
 )
 

@@ -33,7 +33,12 @@ func (t *Txn) Retry(cause error) error {
 	t.mu.Lock()
 	t.configure()
 	pause, left, again := t.core.Backoff(restart)
+	lethal := t.core.Lethal()
 	t.unlock()
+	if lethal != nil {
+		t.place.Leave()
+		return lethal
+	}
 	if restart.Cause != attempt.Contention {
 		t.place.Leave()
 	}

@@ -188,7 +188,11 @@ func (s *Server) configure(layers ...map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		fmt.Fprintf(&text, "%s = '%s'\n", name, quote.Replace(all[name]))
 	}
-	return s.write(configFile, text.String(), false)
+	if err := s.write(configFile, text.String(), false); err != nil {
+		return err
+	}
+	s.configured = all
+	return nil
 }
 
 func (s *Server) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
@@ -213,6 +217,7 @@ func (s *Server) base() map[string]string {
 	// or a tracker that is only slower than a bulk write may fall behind by half the disk's room.
 	free, _ := s.FreeBytes()
 	all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
+	all[tempLimitSetting] = fmt.Sprint(defaultTempLimitMB(free), "MB")
 	if s.Replicated {
 		all["wal_log_hints"] = "on" // for pg_rewind
 	}

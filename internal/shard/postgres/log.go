@@ -37,6 +37,8 @@ func NeedsCopy(err error) bool {
 // where a server that does not take connections yet tells how far it is.
 type progress struct {
 	startupPID, receiverPID int
+	// firstDead is the backend with whose death a crash began.
+	firstDead int
 
 	consistent bool
 	readable   bool // takes connections as a standby
@@ -82,6 +84,9 @@ type logReader struct {
 }
 
 const markLine = "sluice mark"
+
+// logPatience bounds the wait for the last lines of a server that is going.
+const logPatience = 20 * time.Millisecond
 
 // maxEntry is the longest that gets through. The kernel refuses a longer write, and PostgreSQL ignores that.
 const maxEntry = 128 << 10
@@ -197,6 +202,7 @@ func (p *progress) note(pid int, source, text string) {
 			return
 		}
 	case "postmaster":
+		p.noteCrash(text)
 		if p.fatal == "" && crashedReplay.MatchString(text) {
 			p.fatal = "startup: " + text
 		}
@@ -248,7 +254,7 @@ func (r *logReader) mark(ctx context.Context) error {
 func (r *logReader) exitReason() error {
 	select {
 	case <-r.ended:
-	case <-time.After(20 * time.Millisecond): // a backend may still hold the log open
+	case <-time.After(logPatience): // a backend may still hold the log open
 	}
 	p, _ := r.current()
 	if failedRecovery.MatchString(p.fatal) && !hardship.MatchString(p.fatal) || p.fatal != "" && p.damage != "" {

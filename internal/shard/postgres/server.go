@@ -107,7 +107,9 @@ type Server struct {
 	owner    *syscall.Credential // nil unless this process is root
 	port     string
 	settings map[string]string
-	running  atomic.Pointer[process]
+	// configured is all that the configuration file holds.
+	configured map[string]string
+	running    atomic.Pointer[process]
 	// latest stays when it has stopped. A term stops its PostgreSQL while its steps are still under way.
 	latest    atomic.Pointer[process]
 	log       atomic.Pointer[termLog] // nil unless promoted

@@ -54,7 +54,9 @@ type job struct {
 	// serial counts the branch's Jobs.
 	serial int
 	// executing is the backend while it runs statements that may be interrupted.
-	executing          *pool.Backend
+	executing *pool.Backend
+	// pid is that backend's process id, until the core has heard of the Job's end.
+	pid                int
 	interrupted, bound bool
 	// awaitsVerdict is set from Produced until Pass or Drop.
 	awaitsVerdict, passed bool

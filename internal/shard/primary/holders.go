@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -179,7 +181,8 @@ func (t *term) rotateHolders() {
 			rest = min(2*rest+1, maxRest)
 		}
 		if room {
-			if err := t.addHolder(); err != nil {
+			// On a full disk the older holders go on serving.
+			if err := t.addHolder(); err != nil && !isDiskFull(err) {
 				t.end(fmt.Errorf("open a snapshot holder: %w", err))
 				return
 			}
@@ -212,6 +215,11 @@ func (t *term) awaitRotation(resting bool) bool {
 	case <-t.ctx.Done():
 		return false
 	}
+}
+
+func isDiskFull(err error) bool {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && e.Code == "53100"
 }
 
 func (t *term) addHolder() error {

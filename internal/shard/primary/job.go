@@ -74,6 +74,9 @@ func (b *branch) work() {
 
 	t.mu.Lock()
 	b.working, b.job.executing = false, nil
+	if t.ctx.Err() == nil {
+		b.job.pid = 0
+	}
 	b.endImport(!result.Open)
 	if result.Open {
 		t.byPID[pid] = b

@@ -34,7 +34,7 @@ func (x *relay) run() {
 	interruptible := job.Statements != nil || job.Settle
 	if interruptible || x.head != nil {
 		t.mu.Lock()
-		x.job.executing, t.byPID[backend.PID()] = backend, x.branch
+		x.job.executing, x.job.pid, t.byPID[backend.PID()] = backend, backend.PID(), x.branch
 		if x.head != nil {
 			x.pumped, x.pumpWake = make(chan struct{}), make(bell, 1)
 		}
@@ -70,6 +70,9 @@ func (x *relay) read() {
 		}
 		m, err := x.backend.Next()
 		if err != nil {
+			if x.Result.Failure == nil {
+				x.t.lookForCrash(x.backend.PID(), err)
+			}
 			x.failWith(classify(err))
 			return
 		}

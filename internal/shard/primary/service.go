@@ -70,6 +70,8 @@ type Term struct {
 	Vouch func(context.Context) error
 	// ShowsCut looks into an error that may be of a file that was cut short, given its source file and message.
 	ShowsCut func(ctx context.Context, source, message string) bool
+	// FirstDead returns the backend whose death has crashed PostgreSQL, or 0. It waits for one until the context ends.
+	FirstDead func(context.Context) int
 	// Ready is called once requests are being served.
 	Ready func()
 }

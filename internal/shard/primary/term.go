@@ -195,11 +195,15 @@ func (t *term) tick() {
 
 // dropBranches lets go of every branch, once the term has ended. Those with a Job under way let go of their backends themselves.
 func (t *term) dropBranches() {
+	firstDead := t.FirstDead(t.ctx)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.workers.dismiss()
 	for t.first != nil {
 		b := t.first
+		if firstDead != 0 && b.job.pid == firstDead {
+			b.blame()
+		}
 		b.interrupt()
 		if !b.working && b.backend != nil {
 			b.backend.Close()

@@ -33,6 +33,9 @@ type history struct {
 	cautious bool
 	// altered says that an attempt, or the run before this one, came to change the schema.
 	altered bool
+	// crashes counts the attempts whose backend was the first to die, in the run before this one too. crashed says that this is one.
+	crashes int
+	crashed bool
 	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
 	restarted bool
 	opening   uint64
@@ -68,7 +71,7 @@ func (h *history) begin(env Env) {
 	h.age, _ = env.Oracle()
 	if last.restarted {
 		h.age, h.opening = last.age, last.opening
-		h.fought, h.altered = last.fought, last.altered
+		h.fought, h.altered, h.crashes = last.fought, last.altered, last.crashes
 	}
 }
 
@@ -111,7 +114,7 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	if h.tries == 0 && !b.Commit {
 		if opening := openingOf(&b.Statements[0]); opening != h.opening {
 			h.opening = opening
-			h.fought, h.altered = nil, false
+			h.fought, h.altered, h.crashes = nil, false, 0
 		}
 	}
 	h.guessed = h.tries == 0 && !b.Commit
@@ -263,7 +266,7 @@ func (a *Attempt) Again(o *Options, restart *RestartError) {
 	h.tries++
 	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 	h.contended = restart.Cause == Contention
-	h.queued = false
+	h.queued, h.crashed = false, false
 	a.options = *o
 	a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1})
 }

@@ -190,6 +190,7 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	if done.Row != 0 {
 		a.noteContention(c, done)
 	}
+	a.noteCrash(done)
 	if ends {
 		a.drop(s)
 		s.port.Close()

@@ -1,0 +1,38 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// crashPatience is how long the postmaster may take to name a backend that has died.
+const crashPatience = time.Second
+
+var errCrashed = errors.New("a backend has died, and PostgreSQL with it")
+
+// lookForCrash takes the error that has ended a backend's replies. If that backend has crashed
+// PostgreSQL, it ends the term before the core can answer the branch as it would any bystander.
+func (t *term) lookForCrash(pid int, err error) {
+	if !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, crashPatience)
+	defer cancel()
+	if t.FirstDead(ctx) == pid {
+		t.end(errCrashed)
+	}
+}
+
+// blame tells the branch's gateway that its backend was the first to die. Whether a commit has happened is not known.
+func (b *branch) blame() {
+	f := core.Failure{Kind: shardwire.Unknown, Err: sqlerr.New(sqlerr.CodeCrashed, "the statement's backend has died")}
+	done := f.Done()
+	b.stream.SendLast(&done)
+}

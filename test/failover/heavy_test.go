@@ -1,0 +1,71 @@
+package failover
+
+import (
+	"fmt"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// sleeper waits until the primary of a term after the given one runs pg_sleep in a statement that holds mark, and returns the backend.
+func sleeper(t *testing.T, mark string, after uint64) (pid int, term uint64) {
+	t.Helper()
+	var direct testcluster.Session
+	testcluster.Eventually(t, "a new primary", func() bool {
+		primary := cluster.Primary(t, 0)
+		if term = primary.Term; term > after {
+			direct = testcluster.Dial(t, cluster.SocketDSN(primary))
+		}
+		return term > after
+	})
+	testcluster.Eventually(t, "the backend of "+mark, func() bool {
+		pid, _ = strconv.Atoi(direct.Run("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND strpos(query, '%s') > 0", mark))
+		return pid != 0
+	})
+	return pid, term
+}
+
+// The test plays a kernel that has run out of memory.
+func TestStatementThatCrashesTwoPrimariesIsGivenUp(t *testing.T) {
+	cluster.Heal(t)
+	admin := cluster.Session(t, 0)
+	admin.RunEach("CREATE TABLE heavy (n int)", "CREATE TABLE pause (seconds int)")
+	t.Cleanup(func() { admin.Run("DROP TABLE heavy, pause") })
+	for name, sql := range map[string]string{
+		"read":  "SELECT pg_sleep(60) AS culprit FROM pause",
+		"write": "INSERT INTO heavy SELECT length(pg_sleep(60)::text) AS culprit FROM pause",
+	} {
+		t.Run(name, func(t *testing.T) {
+			admin.RunEach("DELETE FROM pause", "INSERT INTO pause VALUES (3)")
+			culprit, bystander := cluster.Session(t, 0), cluster.Session(t, 0)
+			for _, s := range []testcluster.Session{culprit, bystander} {
+				s.Run("SET sluice.retry_timeout = '1min'")
+			}
+			guilty, innocent := culprit.Start(sql), bystander.Start("SELECT length(pg_sleep(seconds)::text) AS bystander FROM pause")
+			var term uint64
+			for range 2 {
+				var pid int
+				pid, term = sleeper(t, "culprit", term)
+				testcluster.Check(t, syscall.Kill(pid, syscall.SIGKILL))
+			}
+			_, err := guilty()
+			testcluster.WantError(t, err, "57P02")
+			if got, err := innocent(); got != "0" || err != nil {
+				t.Errorf("the bystander got %q and %v", got, err)
+			}
+			culprit.Want("0", "SELECT count(*) FROM heavy")
+			cluster.Heal(t)
+		})
+	}
+}
+
+func TestTemporaryFilesLeaveRoomOnTheDisk(t *testing.T) {
+	cluster.Heal(t)
+	primary := cluster.Primary(t, 0)
+	var disk syscall.Statfs_t
+	testcluster.Check(t, syscall.Statfs(primary.Dir, &disk))
+	testcluster.Dial(t, cluster.SocketDSN(primary)).Want("t",
+		fmt.Sprintf("SELECT pg_size_bytes(current_setting('temp_file_limit')) BETWEEN 1 AND %d", disk.Blocks*uint64(disk.Bsize)/4))
+}
