@@ -42,6 +42,23 @@ At first every scan waited (b7de10a). Now the gateway rewrites most, replacing `
 
 Generated statements were compared with plain PostgreSQL on a cluster that rewrote every scan: 2,000, with no difference. That cluster had no strays. `TestStatementsAmongStrays` in `test/differential` holds a real split's deletion back: of 8,000 statements under two seeds, 6,636 neither waited nor were refused, and none differed. With keys of several shards let through unfiltered, it failed.
 
+### Writes that still waited
+
+A model that moved an application in found that [ordinary writes waited for the whole deletion](bugs/split-stops-writes.md), since nothing with stored code, a view or a policy was rewritten. We looked again for one mechanism that hides strays from any SQL, and found none in unmodified PostgreSQL.
+
+| Way | Why not |
+| --- | --- |
+| A restrictive policy | As above. It also hides the key in a violation's detail, and fails `pg_dump`. To apply it to some statements only, their transactions would have to lock the table's row in `pg_class`. |
+| A hidden trigger that skips strays | It covers only a write's target, and comes after the user's expressions. |
+| Delete ahead of time in open transactions, and commit those with the split | Writers would wait for them, or undo them. Under even load all would be undone. |
+| Two new copies, swept and then caught up logically | It needs an applier, twice the machines, and a stop to DDL. |
+
+So the rewriting was widened. Code is already proved to stay on the key of the row for which it runs, so it is enough to sift the statement that calls it. A view gets the condition on a column that holds the key of all its tables. If it has none, it is taken apart, as for a join across shards. `sluice.owns` is not `LEAKPROOF`, since it can call a user's cast. So a policy, and a condition on the second table of a view, may be tested on a stray. That can only raise the error which the same row would have raised before the split.
+
+Of 800 generated statements, 799 now neither wait nor are refused, where it was 83%. `TestWritesDoNotWaitForASplitsDeletion` has the kinds that the generator lacks.
+
+Not built: letting a statement that must wait do so only for its own tables.
+
 The halves delete [complementary ranges](bugs/enum-cast-loses-rows.md), [without running users' code](bugs/deletion-never-ends.md), until one snapshot of each table finds no stray. The figures in this entry are from before that last pass was added.
 
 ## What else had to know

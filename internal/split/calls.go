@@ -49,6 +49,8 @@ type State struct {
 	// Strays says that rows of the other half are left. The deletion has been through Swept of their tables' Pages.
 	Strays       bool
 	Swept, Pages int64
+	// Stalled is the longest that a write waited for the deletion's end.
+	Stalled time.Duration
 	// Bytes is the size of the database.
 	Bytes int64
 }

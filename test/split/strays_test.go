@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -215,13 +216,15 @@ func TestTheWaitForTheDeletionUsesUpNoTimeForRetries(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
 	s := c.Session(t, 0)
-	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)", "CREATE VIEW v AS TABLE t",
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)", "GRANT SELECT (id) ON t TO PUBLIC",
 		"CREATE TABLE others (id int)", "SELECT create_distributed_table('others', 'id')")
 	finish := c.SplitAndHold(t, 1)
 	obstacle, child := behind(t, c, 1), behind(t, c, 2)
 	obstacle.Run("BEGIN; SELECT FROM public.t FOR SHARE")
-	s.RunEach("SELECT count(*) FROM t", "SET sluice.retry_timeout = '5s'")
-	counted := s.Start("SELECT count(*) FROM v")
+	s.RunEach("SELECT count(id) FROM t", "SET lock_timeout = '50ms'")
+	s.Fails("55P03", "SELECT count(*) FROM t") // which need not have the right to the key
+	s.RunEach("RESET lock_timeout", "SET sluice.retry_timeout = '5s'")
+	counted := s.Start("SELECT count(*) FROM t")
 	// A write moves both halves' clocks past the snapshot that waits.
 	writer := c.Session(t, 0)
 	const write = "INSERT INTO others SELECT generate_series(1, 99)"
@@ -236,5 +239,30 @@ func TestTheWaitForTheDeletionUsesUpNoTimeForRetries(t *testing.T) {
 	finish()
 	if got, err := counted(); got != "99" {
 		t.Errorf("it gave %s, %v", got, err)
+	}
+}
+
+func TestASplitSaysHowLongAWriteWaitedForItsDeletion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, obstacle := c.Session(t, 0), behind(t, c, 0)
+	s.RunEach("CREATE TABLE t (id int)", "SELECT create_distributed_table('t', 'id')", "INSERT INTO t SELECT generate_series(1, 99)")
+	obstacle.Run("BEGIN; SELECT FROM public.t FOR SHARE")
+	var said strings.Builder
+	finished := make(chan error, 1)
+	go func() {
+		_, err := c.Split(t.Context(), 0, false, &said)
+		finished <- err
+	}()
+	obstacle.Await("t", "SELECT strays FROM sluice.layout")
+	deleted := s.Start("DELETE FROM t")
+	c.Session(t, 0).Await("t", "SELECT count(*) > 0 FROM sluice.sessions WHERE query = 'DELETE FROM t' AND state_change < now() - interval '3 s'")
+	obstacle.Run("ROLLBACK")
+	testcluster.Check(t, <-finished)
+	if got, err := deleted(); got != "DELETE 99" {
+		t.Errorf("it gave %s, %v", got, err)
+	}
+	if !regexp.MustCompile(`waited up to [0-9.]+ s`).MatchString(said.String()) {
+		t.Errorf("the command said:\n%s", &said)
 	}
 }

@@ -13,8 +13,8 @@ func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	case !r.mayHaveStrays(t.shard) || q == nil: // COPY FROM has no query
 	case q.AvoidsStrays(t.shard):
 		s.Access.Sifted = true
-	case !t.keys.All && !t.shared:
-		s.Access.Sifted = q.KeepsKeys() && (t.keys.Hashes != nil || !q.Access.Keys.All)
+	case !t.keys.All && !t.shared && (t.keys.Hashes != nil || !q.Access.Keys.All):
+		s.Access.Sifted = q.KeepsKeys()
 	default:
 		first, last := r.env.Catalog.Ranges.Bounds(t.shard)
 		if sifted, ok := q.Sift(s.SQL, first, last); ok {

@@ -117,7 +117,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect, in.Sets, in.SetsConstraints = r.OID, a.effect, a.setsOnCopies, a.reach.SetsConstraints
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r, in.Freezes)
-	in.Access.Settles = in.SetsConstraints
+	in.Access.Settles, in.Access.Sifted = in.SetsConstraints, in.keepsKeys()
 	in.ChangesGlobalKeys = s.catalog.ChangesGlobalKeys(a.reach.footprint)
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)

@@ -20,6 +20,8 @@ type analysis struct {
 	node  *pg.Node
 	bound *scope.Statement
 	views []scope.View
+	// exposed has those that no step may name.
+	exposed []*catalog.Relation
 	// extra are the parameters after the client's.
 	extra []physical.Arg
 	// rewritten says that node no longer matches the text, and foreign that shards cannot even describe the text.

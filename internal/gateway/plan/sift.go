@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -17,9 +18,18 @@ import (
 // one key is proved or declared to. A trigger that changes a key is checked only after the row has met the table's indexes.
 func (q *Query) KeepsKeys() bool {
 	cat := q.spread.source.catalog
-	return cat != nil && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+	return cat != nil && (q.Effect == shardwire.Reads || !triggersChangeKeys(cat, q.Reached))
+}
+
+// keepsKeys is that of a Query. Each row goes to its own key's shard.
+func (in *CopyIn) keepsKeys() bool {
+	return in.Access.Shares && !triggersChangeKeys(in.catalog, in.Reached)
+}
+
+func triggersChangeKeys(cat *catalog.Catalog, relations []uint32) bool {
+	return slices.ContainsFunc(relations, func(oid uint32) bool {
 		r := cat.RelationByOID(oid)
-		return q.Effect != shardwire.Reads && r != nil && r.Kind == catalog.Distributed && cat.TriggersChange(r, r.KeyColumn().Name)
+		return r != nil && r.Kind == catalog.Distributed && cat.TriggersChange(r, r.KeyColumn().Name)
 	})
 }
 
@@ -43,7 +53,8 @@ type sifting struct {
 // It reports false if the step could meet such rows in some other way. The shard then has it wait until they are deleted.
 func (q *Query) Sift(sql string, first, last uint32) (string, bool) {
 	s, wanted := q.spread.source, sifting{sql, first, last}
-	if access := q.Access; s.catalog == nil || !access.Proved || !access.NoCode || access.Keys.All {
+	// Code stays on the key of the row for which it runs, so it needs no sifting of its own.
+	if !q.KeepsKeys() || !q.Access.Shares {
 		return "", false
 	}
 	sifted, known := q.sifted.Load(wanted)
@@ -72,16 +83,27 @@ func (s source) sift(wanted sifting) string {
 		node = s.copiedQuery(copyOut)
 		copyOut.Query, copyOut.Relation, copyOut.Attlist = node, nil, nil
 	}
-	if node.GetSelectStmt() == nil && node.GetInsertStmt() == nil && node.GetUpdateStmt() == nil && node.GetDeleteStmt() == nil {
+	if node.GetSelectStmt() == nil && node.GetInsertStmt() == nil && node.GetUpdateStmt() == nil && node.GetDeleteStmt() == nil && node.GetMergeStmt() == nil {
+		return ""
+	}
+	if tree.Any(node, readsAsOwner) {
 		return ""
 	}
 	tree.ShareSources(node)
 	bound, err := s.bind(node)
-	if err != nil || bound.Views != nil {
+	if err != nil {
 		return ""
 	}
 	for i, table := range bound.Tables {
-		if !wanted.siftTable(table, "sluice sift "+strconv.Itoa(i)) {
+		if table == bound.Root.Target && (&analysis{source: s, bound: bound}).updatesCopiesInPlace() {
+			continue
+		}
+		if scope.ViewBehind(table.Table) < 0 && !wanted.siftTable(table, "sluice sift "+strconv.Itoa(i)) {
+			return ""
+		}
+	}
+	for i, view := range bound.Views {
+		if scope.ViewBehind(view.Name) < 0 && !wanted.siftView(view, "sluice sift view "+strconv.Itoa(i)) {
 			return ""
 		}
 	}
@@ -92,41 +114,137 @@ func (s source) sift(wanted sifting) string {
 	return sifted
 }
 
+// updatesCopiesInPlace reports whether the statement is an UPDATE of a reference table that changes nothing to which a row can refer.
+func (a *analysis) updatesCopiesInPlace() bool {
+	q := a.bound.Root
+	r := q.Target.Relation
+	return q.Write.GetUpdateStmt() != nil && r != nil && r.Kind == catalog.Reference && !r.Rules && !r.HasHeirs() &&
+		!slices.ContainsFunc(r.Unique, func(u catalog.Unique) bool { return a.mayAssign(u.Columns) })
+}
+
+// exposeHiddenKeys has the views that hide their rows' shard keys taken apart while a split has left strays, so that their tables can be sifted.
+func (b *builder) exposeHiddenKeys() {
+	if len(b.catalog.Halves) == 0 {
+		return
+	}
+	for _, view := range b.views {
+		tables := view.Source().Subquery.Tables()
+		if view.Key() != nil || !slices.ContainsFunc(tables, isDistributed) {
+			continue
+		}
+		for _, table := range tables {
+			if table.Relation != nil && !b.borrow(table.Relation, "SELECT") {
+				return
+			}
+		}
+		b.exposed, b.rendered = append(b.exposed, view.Relation), nil
+	}
+}
+
+func isDistributed(table *scope.Source) bool { return table.Key() != nil }
+
+// readsAsOwner reports whether n calls a function that is given its query as text.
+func readsAsOwner(n *pg.Node) bool {
+	if call := n.GetFuncCall(); call != nil {
+		schema, name := tree.Name(call.Funcname)
+		return schema == "sluice" && strings.HasPrefix(name, "read_as_")
+	}
+	return false
+}
+
 // siftTable adds the condition for one table, if it needs one, and reports whether that is enough.
 func (s sifting) siftTable(table *scope.Source, name string) bool {
-	r, write := table.Relation, table.Query.Write
+	r, q := table.Relation, table.Query
 	switch {
 	case r == nil:
 		return true
-	case r == catalog.Sizes || r.RowSecurity || r.Rules || r.Through != nil || r.Kind == catalog.View:
+	case r == catalog.Sizes || r.Rules || r.Kind == catalog.View:
 		return false
 	case r.Kind != catalog.Distributed:
 		// Foreign keys would lead from a changed row to rows of any key.
-		insert := write.GetInsertStmt()
-		return table != table.Query.Target || insert != nil && insert.OnConflictClause == nil
-	case r.ColumnGrants: // the role may not be allowed to read the key
-		return false
-	case table.System != nil && table != table.Query.Target: // a join hides system columns
+		insert := q.Write.GetInsertStmt()
+		return table != q.Target || insert != nil && insert.OnConflictClause == nil
+	case table == q.Target && q.Write.GetInsertStmt() != nil:
+		return true
+	case !mayReadKey(table):
 		return false
 	}
-	key := tree.Expr(r.KeyColumn().Base.Hashable("$1"), tree.Ref(table.Name, table.Fields[r.Key].Name))
-	owned := tree.Expr("sluice.owns($1, $2, $3)", key, bigint(s.first), bigint(s.last))
+	owned := s.owned(table, table.Key())
 	switch {
-	case table != table.Query.Target:
-		// A join with one empty row can stand wherever the table does, and leaves it its name and columns.
-		join := &pg.JoinExpr{Jointype: pg.JoinType_JOIN_INNER, Larg: tree.Detach(table.Node), Rarg: tree.Subquery(tree.Select("SELECT"), name), Quals: owned}
-		table.Node.Node = &pg.Node_JoinExpr{JoinExpr: join}
-	case write.GetInsertStmt() != nil:
-	case !slices.ContainsFunc(table.Fields, func(f scope.Field) bool { return f.Column.Used }):
-		return false // the role may have no right to read
-	case write.GetUpdateStmt() != nil:
-		write.GetUpdateStmt().WhereClause = tree.And(owned, write.GetUpdateStmt().WhereClause)
-	case write.GetDeleteStmt() != nil:
-		write.GetDeleteStmt().WhereClause = tree.And(owned, write.GetDeleteStmt().WhereClause)
+	case table == q.Target:
+		return restrictTarget(q.Write, owned)
+	case table.System == nil:
+		joinOn(table.Node, owned, name)
+	case q.Select != nil && slices.Contains(q.From, table): // a join would hide the system columns
+		q.Select.WhereClause = tree.And(owned, q.Select.WhereClause)
 	default:
 		return false
 	}
 	return true
+}
+
+// mayReadKey reports whether a role that may run the statement can also read a table's key.
+func mayReadKey(table *scope.Source) bool {
+	if r := table.Relation; r.ColumnGrants || r.Through != nil && r.Through.ColumnGrants {
+		return table.Key().Used
+	}
+	return table != table.Query.Target || slices.ContainsFunc(table.Fields, func(f scope.Field) bool { return f.Column.Used })
+}
+
+// restrictTarget makes a write search only rows that meet a condition, and reports whether it could.
+func restrictTarget(write, condition *pg.Node) bool {
+	switch update, deletion, merge := write.GetUpdateStmt(), write.GetDeleteStmt(), write.GetMergeStmt(); {
+	case update != nil:
+		update.WhereClause = tree.And(condition, update.WhereClause)
+	case deletion != nil:
+		deletion.WhereClause = tree.And(condition, deletion.WhereClause)
+	case slices.ContainsFunc(merge.MergeWhenClauses, func(n *pg.Node) bool {
+		return n.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE
+	}):
+		return false
+	default:
+		merge.JoinCondition = tree.And(condition, merge.JoinCondition)
+	}
+	return true
+}
+
+// siftView puts a view back in place of its definition, with a condition on the column that shows the key of all its rows.
+func (s sifting) siftView(view scope.View, name string) bool {
+	source := view.Source()
+	tables := source.Subquery.Tables()
+	if slices.ContainsFunc(tables, func(t *scope.Source) bool { return t.Relation == catalog.Sizes }) {
+		return false
+	}
+	key := view.Key()
+	view.Restore()
+	if !slices.ContainsFunc(tables, isDistributed) || onlyChecksRights(source.Query) {
+		return true
+	}
+	if key == nil || view.Relation.ColumnGrants && !key.Used {
+		return false
+	}
+	joinOn(source.Node, s.owned(source, key), name)
+	return true
+}
+
+// onlyChecksRights reports whether q is that of a rightsCheck, which reads no row.
+func onlyChecksRights(q *scope.Query) bool {
+	never := q.Select.GetWhereClause().GetAConst().GetBoolval()
+	return never != nil && !never.Boolval
+}
+
+func (s sifting) owned(source *scope.Source, key *scope.Column) *pg.Node {
+	hashable := key.Type.Hashable("$1")
+	if key.Definition != nil {
+		hashable = key.Definition.Base.Hashable("$1")
+	}
+	return tree.Expr("sluice.owns($1, $2, $3)", tree.Expr(hashable, tree.Ref(source.Name, source.NameOf(key))), bigint(s.first), bigint(s.last))
+}
+
+// joinOn filters a table by a join with one empty row, which can stand wherever the table does, and leaves it its name and columns.
+func joinOn(table, condition *pg.Node, name string) {
+	join := &pg.JoinExpr{Jointype: pg.JoinType_JOIN_INNER, Larg: tree.Detach(table), Rarg: tree.Subquery(tree.Select("SELECT"), name), Quals: condition}
+	table.Node = &pg.Node_JoinExpr{JoinExpr: join}
 }
 
 func bigint(n uint32) *pg.Node {

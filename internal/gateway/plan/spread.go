@@ -181,6 +181,7 @@ func (b *builder) build(s source, earlier *builder) (*physical.Program, error) {
 	if !b.rewritten && copyOut == nil {
 		b.rendered = &rendering{Step: b.asWritten(), node: node}
 	}
+	b.exposeHiddenKeys()
 	if copyOut != nil && b.bound.Root.Target != nil && b.bound.Root.Outputs == nil && !b.bound.Root.Open {
 		return nil, sqlerr.New(sqlerr.CodeUnsupported, "COPY query must have a RETURNING clause")
 	}

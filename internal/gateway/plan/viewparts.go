@@ -32,7 +32,7 @@ func (a *analysis) restore(node *pg.Node, wanted func(scope.View) bool) {
 	tree.Walk(node, func(n *pg.Node) bool {
 		sub := n.GetRangeSubselect()
 		for _, v := range a.views {
-			if sub != nil && proto.Equal(sub.Subquery, v.Definition) && wanted(v) {
+			if sub != nil && proto.Equal(sub.Subquery, v.Definition) && !slices.Contains(a.exposed, v.Relation) && wanted(v) {
 				name := tree.Clone(v.Name)
 				name.Alias, n.Node = sub.Alias, tree.Table(name).Node
 				return false

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shard/waits"
@@ -35,7 +36,12 @@ type splitting struct {
 	next   Layout
 	// sweptAt is the last timestamp whose snapshot may show strays, which are deleted outside the ledger.
 	sweptAt timestamp.Timestamp
+	// stalled is the longest that a write has waited for that deletion.
+	stalled time.Duration
 }
+
+// Stalled returns the longest that a write waited for the end of the last deletion of strays.
+func (c *Core) Stalled() time.Duration { return c.split.stalled }
 
 // Layout returns the shard's layout, and whether a sealed branch may be about to change it.
 func (c *Core) Layout() (layout Layout, sealed bool) { return c.split.Layout, c.split.sealer != nil }
@@ -71,6 +77,12 @@ func (c *Core) unseal(b *Branch) {
 func (c *Core) swept(mark *snapshot.Mark) {
 	c.split.Strays, c.split.sweptAt = false, c.Ledger.AddMark(mark)
 	c.Ledger.Observe(c.split.sweptAt.Next())
+	c.split.stalled = 0
+	for _, w := range c.waits.Queue(splitResource) {
+		if w.Owner.Request.Changes() {
+			c.split.stalled = max(c.split.stalled, c.now-w.Since)
+		}
+	}
 	c.wakeAll(splitResource)
 }
 

@@ -94,6 +94,9 @@ func (s *Service) SplitState(ctx context.Context) (split.State, error) {
 		}
 	}
 	state := split.State{Shards: layout.Shards, Strays: layout.Strays, Swept: t.sweep.swept.Load(), Pages: t.sweep.pages.Load()}
+	t.mu.Lock()
+	state.Stalled = t.core.Stalled()
+	t.mu.Unlock()
 	if err := t.db.QueryRow(t.ctx, "SELECT pg_database_size(current_database())").Scan(&state.Bytes); err != nil {
 		return state, err
 	}

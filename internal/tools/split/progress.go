@@ -87,6 +87,7 @@ func (j *job) describeMembers(ctx context.Context, record topology.Shard) {
 // swept reports whether both halves have deleted each other's rows, and else says how far they are.
 func (j *job) swept(ctx context.Context) bool {
 	var states []string
+	var stalled time.Duration
 	for _, half := range []int{j.Shard, j.Child} {
 		var state steps.State
 		if err := j.askPrimary(ctx, half, steps.MethodState, struct{}{}, &state); err != nil {
@@ -94,6 +95,11 @@ func (j *job) swept(ctx context.Context) bool {
 		} else if state.Strays {
 			states = append(states, fmt.Sprintf("shard %d is %d%% done", half, 100*state.Swept/max(state.Pages, 1)))
 		}
+		stalled = max(stalled, state.Stalled)
+	}
+	if states == nil && stalled > 0 {
+		j.Pause = max(j.Pause, stalled)
+		j.progress.say("Some writes could not skip those rows, and waited up to %.2f s for the deletion.", stalled.Seconds())
 	}
 	if states != nil && j.progress.due() {
 		j.progress.say("Deleting each half's rows from the other: %s.", strings.Join(states, "; "))
