@@ -108,6 +108,8 @@ var single = []Kind{
 	{"in-doubt-rewind", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(false)},
 	{"in-doubt-copy", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(true)},
 	{"vacuum", 0, vacuum},
+	{"heavy-memory", 0, lethalStatement},
+	{"heavy-sort", NeedsSandbox, largeSort},
 	{"zone-kill", NeedsReplicas, killZone},
 	{"zone-pause", NeedsReplicas, pauseZone},
 	{"zone-cut", NeedsReplicas | NeedsSandbox, cutZone},
