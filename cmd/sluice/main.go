@@ -58,9 +58,17 @@ func rootCommand() *cobra.Command {
 	return root
 }
 
+// release is the changelog's first section. It ends in -dev while that is unreleased.
+const release = "v0.4.0-dev"
+
+// version adds the commit, if the program was built from a checkout.
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", release, s.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return release
 }

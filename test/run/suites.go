@@ -24,7 +24,7 @@ type suite struct {
 
 var errNoSuchSuite = errors.New("name suites among: standard, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18")
 
-var unitPackages = []string{"./cmd/...", "./internal/...", "./test/simulation"}
+var unitPackages = []string{"./cmd/...", "./internal/...", "./test/manual", "./test/simulation"}
 
 func findSuite(ctx context.Context, name string) (*suite, error) {
 	s := &suite{name: name, packages: []string{"./..."}}
