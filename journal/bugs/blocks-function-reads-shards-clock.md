@@ -24,8 +24,20 @@ Such a function still read shard 0's clock where the block used it on plain or r
 
 At first a built body was passed over if it had a dollar quote, an `E''` escape or a `/* */` comment, which one regular expression cannot read. `sluice.masked` now scans those in a loop. `TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes` covers it. It goes by an array of characters. Searching the remaining text for each quote was tried first, and took over 20 s for a body of 66 KB with 4,500 quotes and comments.
 
-**Open,** as `built-function-converts-by-shards-clock`: until its block ends, such a function reads `'now'` and `'today'` from shard 0's clock. Finding its conversions takes the gateway's parser.
+## Text that becomes a time
+
+Until its block ended, such a function still read `'now'` and `'today'` from the shard's clock (`built-function-converts-by-shards-clock`). So did one that was written out, and an older one whose target the block had just made a time, since the gateway adds its checks after the statement.
+
+| Option | Why not |
+| --- | --- |
+| Run the block once to learn the bodies, roll back, and run it with the gateway's | Sequences are drawn twice, and the first run can fail or take another path by the wrong time. |
+| Have the event trigger ask the node's parser through `dblink` | The checks depend on all types, so each command would need a whole description of the schema. |
+| Refuse | It stops migrations that make a trigger and seed its table. |
+
+The input functions of the five time types are too hot to be replaced for good, but a catalog's row is versioned like any other. A block that makes a function or trigger, or may call one, now points `pg_type.typinput` at functions that spell those words out first, and points it back when it ends. Nobody else sees that. Arrays, ranges, rows, documents, constants and PL/pgSQL's assignments all go through there, so no parser is needed. `DISCARD PLANS` goes with it, since PL/pgSQL keeps a conversion's function until the transaction ends.
+
+The cost, in such a block alone: a conversion goes through PL/pgSQL, the backend plans its statements again, and from PostgreSQL 16 on `pg_input_is_valid` and `ON ERROR` raise the error of a bad time, which only C can hand back softly. That last is why blocks that run no other code are left as they are.
 
 ## Test
 
-`TestABlocksOwnFunctionGetsTheTransactionsTime` and `TestAFunctionFromAStringFillsNoRowsFromAShardsClock` in `test/schema`.
+`TestABlocksOwnFunctionGetsTheTransactionsTime` and `TestAFunctionFromAStringFillsNoRowsFromAShardsClock` in `test/schema`. `block_clock_test.go` there has the conversions.

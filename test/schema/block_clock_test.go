@@ -49,10 +49,46 @@ func TestABuiltFunctionGetsTheTransactionsTimeHoweverItQuotes(t *testing.T) {
 
 func TestABuiltFunctionThatTurnsTextIntoATime(t *testing.T) {
 	s := begin(t)
-	s.RunEach("CREATE TABLE converted_stamps (at timestamptz)", "BEGIN", "SELECT pg_sleep(0.01)", inBlock(
-		"EXECUTE format('CREATE FUNCTION converting(word text) RETURNS timestamptz LANGUAGE plpgsql AS %L', 'BEGIN RETURN word; END')",
-		"INSERT INTO converted_stamps SELECT converting('no' || 'w')"))
-	same := s.Run("SELECT at = now() FROM converted_stamps")
-	s.Run("ROLLBACK")
-	testcluster.KnownBug(t, "built-function-converts-by-shards-clock", same == "f")
+	s.RunEach("CREATE TABLE converted_stamps (way text, at timestamptz)",
+		"CREATE FUNCTION earlier(word text) RETURNS timestamptz LANGUAGE plpgsql AS 'BEGIN RETURN word; END'")
+	for way, body := range map[string]string{
+		"result":   "BEGIN RETURN word; END",
+		"default":  "DECLARE at timestamptz := word; BEGIN RETURN at; END",
+		"into":     "DECLARE r converted_stamps; BEGIN SELECT '', word INTO r; RETURN r.at; END",
+		"constant": "BEGIN RETURN 'now'; END",
+		"array":    "DECLARE ats timestamptz[] := '{' || word || '}'; BEGIN RETURN ats[1]; END",
+		"range":    "DECLARE span tstzrange := '[' || word || ',)'; BEGIN RETURN lower(span); END",
+		"row":      "BEGIN RETURN (('(,' || word || ')')::converted_stamps).at; END",
+		"json":     "BEGIN RETURN (json_populate_record(NULL::converted_stamps, json_build_object('at', word))).at; END",
+		"local":    "DECLARE at timestamp := word; BEGIN RETURN at; END",
+		"time":     "DECLARE at time := word; zoned timetz := word; BEGIN RETURN now() WHERE at = now()::time AND zoned = now()::timetz; END",
+	} {
+		// The backend has converted text before, and keeps what it used for that.
+		s.RunEach("BEGIN", "SELECT pg_sleep(0.01)", "INSERT INTO converted_stamps SELECT 'earlier', earlier('2020-01-01')", inBlock(
+			"EXECUTE format('CREATE FUNCTION converting(word text) RETURNS timestamptz LANGUAGE plpgsql AS %L', $q$"+body+"$q$)",
+			"INSERT INTO converted_stamps SELECT '"+way+"', converting('no' || 'w')", "DROP FUNCTION converting"))
+		s.Want(way, "SELECT way FROM converted_stamps WHERE at = now()")
+		s.Want("timestamptz_in", "SELECT typinput FROM pg_type WHERE oid = 'timestamptz'::regtype")
+		s.Run("COMMIT")
+	}
+}
+
+func TestAFunctionWhoseTargetABlockMakesATime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE retyped (word text, seen text)",
+		"CREATE FUNCTION copying() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.seen := NEW.word; RETURN NEW; END'",
+		"CREATE TRIGGER copying BEFORE INSERT ON retyped FOR EACH ROW EXECUTE FUNCTION copying()",
+		"BEGIN", "SELECT pg_sleep(0.01)", inBlock("ALTER TABLE retyped ALTER seen TYPE timestamptz USING NULL", "INSERT INTO retyped VALUES ('no' || 'w')"))
+	s.Want("t", "SELECT seen = now() FROM retyped")
+	s.Run("COMMIT")
+}
+
+func TestABuiltFunctionFillsAllShardsRowsWithOneTime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE worded (k int, at text)", "SELECT create_distributed_table('worded', 'k')",
+		"INSERT INTO worded SELECT k, 'now' FROM generate_series(1, 30) k", "BEGIN", "SELECT pg_sleep(0.01)", inBlock(
+			"EXECUTE format('CREATE FUNCTION reading(word text) RETURNS timestamptz STABLE LANGUAGE plpgsql AS %L', 'BEGIN RETURN word; END')",
+			"ALTER TABLE worded ALTER at TYPE timestamptz USING reading(at)"))
+	s.Want("30", "SELECT count(*) FROM worded WHERE at = now()")
+	s.Run("COMMIT")
 }

@@ -131,7 +131,7 @@ END $$;
 REVOKE EXECUTE ON FUNCTION sluice.unwrap_checks, sluice.rebind_checks FROM PUBLIC;
 
 -- Whether an expression that this transaction has stored holds a constant that PostgreSQL took from this backend's clock.
--- Its type may have rounded it up.
+-- Its type may have rounded it up. A block may have used the transaction's time instead, and is treated alike.
 CREATE FUNCTION sluice.has_frozen_clock(token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
@@ -147,7 +147,8 @@ BEGIN
     UNION ALL SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE relispartition AND sluice.is_own(tableoid, ctid, xmin)
     OFFSET 0 -- printing locks tables, so it must come last
   ) AS stored (definition)
-  WHERE strpos(definition, to_char(backend_now(), 'HH24:MI:SS')) > 0 OR strpos(definition, to_char(backend_now() + '0.5 s', 'HH24:MI:SS')) > 0);
+  JOIN unnest(ARRAY[backend_now(), now()]) AS moment
+    ON strpos(definition, to_char(moment, 'HH24:MI:SS')) > 0 OR strpos(definition, to_char(moment + '0.5 s', 'HH24:MI:SS')) > 0);
 END $$;
 
 -- A body that is kept as text is rewritten by the gateway.

@@ -161,6 +161,7 @@ BEGIN
       PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), sluice.backend_query()), path);
     END IF;
   END IF;
+  PERFORM sluice.use_timely_input() WHERE in_block AND tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE', 'CREATE TRIGGER');
   PERFORM sluice.bind_made() WHERE in_block AND sluice.command_text(stack) COLLATE "C" ~* 'current_(time|date)|localtime';
   INSERT INTO sluice.commands SELECT p.commands, jsonb_build_object('Tag', tag, 'SQL', sluice.command_text(stack), 'Tables', filled,
     'Settings', (SELECT jsonb_object_agg(key, sluice.backend_setting(key, true)) FROM sluice.outset, jsonb_each_text(settings)
@@ -196,7 +197,8 @@ CREATE VIEW sluice.memberships AS
 SELECT roleid::regrole::text AS role, member::regrole::text AS member, bool_or(admin_option) AS admin FROM pg_auth_members GROUP BY 1, 2;
 
 -- Custom is a JSON array of the settings that the code names. PostgreSQL lists none that has a dot. Series are those of the shard before.
-CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, series jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Calls says that a block may run other code than its own.
+CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, calls boolean, series jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM set_config('track_counts', 'on', true);
@@ -206,6 +208,7 @@ BEGIN
     INSERT INTO sluice.outset (settings) VALUES ('{"TimeZone": null}');
     RETURN;
   END IF;
+  PERFORM sluice.use_timely_input() WHERE calls;
   INSERT INTO sluice.outset SELECT sluice.with_indexes(ARRAY(SELECT oid FROM sluice.tables WHERE placement IS NULL)),
     sluice.with_indexes(ARRAY(SELECT oid FROM sluice.tables WHERE placement = 'shard key')), ARRAY(SELECT oid FROM sluice.tables WHERE placement IS NOT NULL), 0,
     (SELECT jsonb_object_agg(name, sluice.backend_setting(name, true)) FROM (
@@ -232,7 +235,7 @@ BEGIN
       FROM sluice.commands, jsonb_array_elements(nullif(note -> 'Tables', 'null')) t, jsonb_array_elements(nullif(t -> 'Added', 'null')) added, pg_attribute
       WHERE attrelid = (t ->> 'OID')::oid AND attnum = (added -> 'Number')::smallint AND NOT attisdropped)) INTO notes;
   IF sluice.changing() = 'block' THEN
-    PERFORM sluice.check_use(), sluice.unbind_made();
+    PERFORM sluice.check_use(), sluice.unbind_made(), sluice.use_own_input();
     WITH had AS (SELECT m.* FROM sluice.outset, jsonb_to_recordset(memberships) AS m (role text, member text, admin boolean))
     SELECT notes || jsonb_build_object('UsedPlain', used_plain, 'Unrepeatable', unrepeatable,
       'Digest', (sluice.digest() - digest + sluice.digest_of_new(definitions))::text,

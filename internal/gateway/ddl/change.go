@@ -31,6 +31,8 @@ type change struct {
 	rowless bool
 	// queries says that its code could read users' tables, under names that it gives them itself.
 	queries bool
+	// calls says that it may run other code, whose text the gateway cannot suit to the schema as the block changes that.
+	calls bool
 	// relayed says that only shard 0 may run the block, and that the others repeat its commands.
 	relayed bool
 	// resets says that its code may call setval.

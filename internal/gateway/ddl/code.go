@@ -33,7 +33,7 @@ func (c *change) runCode(source string) error {
 	if u = c.before.Analyze(source); u.CallsDDL || u.Dynamic {
 		c.scope = "any"
 	}
-	c.queries, c.resets = c.before.MayQuery(source), u.Resets
+	c.queries, c.calls, c.resets = c.before.MayQuery(source), u.Code || u.Dynamic, u.Resets
 	for _, set := range u.Sets {
 		c.settings = append(c.settings, set.Name)
 	}

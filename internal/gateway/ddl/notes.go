@@ -91,7 +91,7 @@ func (c *change) mayFill() bool {
 
 // noting returns the statements, and last one that gives their notes. Series is that of the shard before, if any.
 func (c *change) noting(statements []shardwire.Statement, series string) []shardwire.Statement {
-	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries), cmp.Or(series, "[]"))
+	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries), strconv.FormatBool(c.calls), cmp.Or(series, "[]"))
 	return slices.Concat([]shardwire.Statement{begin}, statements, []shardwire.Statement{privileged("end_notes")})
 }
 
