@@ -26,6 +26,13 @@ func (t typing) timeFields(function, rowType string) string {
 	return FieldList(fields)
 }
 
+// holdsTime is the argument of Guards.XMLTables.
+func (t typing) holdsTime(column string) bool {
+	return slices.ContainsFunc(t.code.Fields, func(f routine.Field) bool {
+		return f.Name == column && slices.ContainsFunc(t.typesNamed(f.Type), t.ReadsClock)
+	})
+}
+
 // AnyField and AnyValue are the special items of the list that sluice.timeless takes.
 const AnyField, AnyValue = "*", "**"
 

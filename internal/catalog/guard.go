@@ -36,6 +36,7 @@ func (t typing) guards() *routine.Guards {
 	}
 	if t.code.Fields != nil || t.code.ReadsRecords() {
 		g.Documents(t.timeFields)
+		g.XMLTables(t.holdsTime)
 	}
 	return g
 }

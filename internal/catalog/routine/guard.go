@@ -66,7 +66,8 @@ func (g *Guards) insertFirst(at int, text string) {
 }
 
 const (
-	mayBeClock = `::pg_catalog.text COLLATE pg_catalog."C" ~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]'`
+	// MayBeClockSQL follows a value, and is false if that has no word of the clock.
+	MayBeClockSQL = `::pg_catalog.text COLLATE pg_catalog."C" ~* 'now|tod|tom|yes|[a-z][\\"]+[a-z]'`
 	// mayBeInterval is true of the intervals that cannot be read as a time of day.
 	mayBeInterval = ` COLLATE pg_catalog."C" ~ '^(-?\d+ (year|mon|day)|(-\d+|2[4-9]|[3-9]\d|\d{3,}):\d\d:\d\d)'`
 )
@@ -108,7 +109,7 @@ func (g *Guards) Expression(f Flow, resultType string) {
 	}
 	open, shut := parentheses(f)
 	g.edits = append(g.edits, edit{f.start, f.inner, "DECLARE sluice_value record; BEGIN sluice_value := ROW(" + open})
-	g.insert(f.end, shut+"); "+choice("sluice_value"+mayBeClock, statement, "timely", "sluice_value.f1", targetType)+"; END")
+	g.insert(f.end, shut+"); "+choice("sluice_value"+MayBeClockSQL, statement, "timely", "sluice_value.f1", targetType)+"; END")
 }
 
 // Default guards the value in a declaration, given SQL for the variable's type.
@@ -134,11 +135,11 @@ func (g *Guards) Columns(f Flow, positions []int, row bool) {
 	var declarations, assignments string
 	for _, i := range positions {
 		t, value := f.Targets[i], fmt.Sprintf("sluice_value%d", i+1)
-		declared, function, condition := "pg_catalog.text", "relayed", value+mayBeClock+" OR "+value+mayBeInterval+" OR pg_catalog.current_setting('datestyle') NOT LIKE 'ISO%'"
+		declared, function, condition := "pg_catalog.text", "relayed", value+MayBeClockSQL+" OR "+value+mayBeInterval+" OR pg_catalog.current_setting('datestyle') NOT LIKE 'ISO%'"
 		if row {
-			declared, function, condition = "record", "timely", value+mayBeClock
+			declared, function, condition = "record", "timely", value+MayBeClockSQL
 		} else if f.sliced {
-			declared, function, condition = "pg_catalog.text[]", "timely", value+mayBeClock
+			declared, function, condition = "pg_catalog.text[]", "timely", value+MayBeClockSQL
 		}
 		declarations += value + " " + declared + "; "
 		assignments += choice(condition, oneLine(g.code.body[t.start:t.end])+" :=", function, value, g.typeOf(t)) + "; "
@@ -164,7 +165,7 @@ func (g *Guards) rowsOfArray(f Flow) {
 	open, shut := parentheses(f)
 	g.edits = append(g.edits, edit{f.start, f.array, "DECLARE sluice_value record; BEGIN sluice_value := ROW(" + open})
 	g.insert(f.arrayEnd, fmt.Sprintf("%s); IF sluice_value%s THEN sluice_value.f1 := ARRAY(SELECT sluice.timely(pg_catalog.unnest(sluice_value.f1), %s)); END IF; %s sluice_value.f1",
-		shut, mayBeClock, g.typeOf(f.Targets[0]), oneLine(g.code.body[f.start:f.array])))
+		shut, MayBeClockSQL, g.typeOf(f.Targets[0]), oneLine(g.code.body[f.start:f.array])))
 	g.insert(f.end, "; END")
 }
 
@@ -177,7 +178,7 @@ const RecordOperator = "#="
 // RecordGuard returns the name of the function that guards the documents of a match of RecordFunction.
 func RecordGuard(form []string) string { return strings.TrimSuffix("timeless_"+form[1], "_") }
 
-// Documents guards what json_to_record, XMLTABLE and their kin read. It comes after the guards of flows. Fields is as for
+// Documents guards what json_to_record, JSON_TABLE and their kin read. It comes after the guards of flows. Fields is as for
 // sluice.timeless, given the function's name and, if the call shows it, the name of its row's type. It is empty where no time is read.
 func (g *Guards) Documents(fields func(function, rowType string) string) {
 	words, _ := Words(g.code.body)
@@ -187,7 +188,7 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 			g.document(r, i+1, r.operandEnd(i+1), "timeless", fields("populate_record", ""))
 		}
 		form := RecordFunction.FindStringSubmatch(w.Text)
-		if !r.is(i+1, "(") || form == nil && !r.is(i, "xmltable", "json_table", "json_value", "json_query") {
+		if !r.is(i+1, "(") || form == nil && !r.is(i, "json_table", "json_value", "json_query") {
 			continue
 		}
 		guard, first, rowType := "timeless", i+2, ""
@@ -199,17 +200,13 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 			fallthrough
 		case form != nil:
 			guard = RecordGuard(form)
-		case w.Text == "xmltable":
-			if guard, first = "timeless_xml", r.find(first, "passing")+1; r.is(first, "by") {
-				first += 2
-			}
 		}
 		if r.is(first+1, "=>", ":=") {
 			first += 2
 		}
 		last := r.find(first, ",", ")") - 1
 		if form == nil {
-			last = r.find(first, ",", ")", "columns", "by", "format") - 1
+			last = r.find(first, ",", ")", "format") - 1
 		}
 		g.document(r, first, last, guard, fields(w.Text, rowType))
 	}

@@ -199,12 +199,21 @@ CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
 CREATE FUNCTION sluice.timeless_jsonb(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
--- XML can break a word up by a character's number, a comment, CDATA or a tag within text. xpath prints the first as the character.
--- Tags between two elements stay, or <a>no</a><b>w</b> would be refused.
-CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE WHEN $1::text COLLATE "C" !~* '&#|<!|[a-z]<[^/]|(/|</[^>]*)>[a-z]' OR $1 IS NOT DOCUMENT THEN sluice.timeless($1, $2)
-    WHEN sluice.timeless(regexp_replace(regexp_replace((xpath('/*', $1))[1]::text COLLATE "C", '<!--([^-]|-[^-])*-->|<!\[CDATA\[|\]\]>', '', 'g'),
-      '([a-z])(?:(?:<[^/>][^>]*>)+|(?:</[^>]*>)+)(?=[a-z])', '\1', 'gi'), $2) IS NOT NULL THEN sluice.timeless($1, $2) END;
+-- Lets a document pass unless a stored XMLTABLE would take a time from the clock, which only its own paths can tell.
+-- The note has two arrays of JSON: the rows' path with each namespace's name and URI, and the paths of the times.
+CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE plpgsql STRICT STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  paths CONSTANT json := $2::text;
+  namespaces CONSTANT text := (SELECT 'XMLNAMESPACES(' || string_agg(format('%L AS %I', paths -> 0 ->> i + 1, paths -> 0 ->> i), ', ') || '), '
+    FROM generate_series(1, json_array_length(paths -> 0) - 1, 2) AS i);
+  query text;
+BEGIN
+  SELECT format('SELECT FROM XMLTABLE(%s%L PASSING $1 COLUMNS %s) WHERE CASE WHEN %s THEN sluice.refuse_own_clock() END', namespaces, paths -> 0 ->> 0,
+      string_agg(format('c%s text PATH %L', n, path), ', '), string_agg(format('sluice.mentions_clock(c%s)', n), ' OR '))
+    INTO query FROM json_array_elements_text(paths -> 1) WITH ORDINALITY AS p (path, n);
+  EXECUTE query USING $1;
+  RETURN $1;
+END $$;
 CREATE FUNCTION sluice.timely_text(anyelement, sluice.note) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
   AS 'SELECT sluice.timely($1::pg_catalog.text, $2::pg_catalog.oid)';
 
@@ -217,22 +226,64 @@ CREATE FUNCTION sluice.node_at(tree text, start integer) RETURNS text LANGUAGE s
     FROM string_to_table(regexp_replace(substr(tree, start), '\\.', '__', 'g'), '}') WITH ORDINALITY AS p (piece, n) WINDOW w AS (ORDER BY n)
   ) ends WHERE depth = 0 ORDER BY n LIMIT 1);
 
--- result is the type that a polymorphic guard gives. The bytes are those of a little-endian machine.
-CREATE FUNCTION sluice.guard_node(guard regproc, result oid, operand text, note text) RETURNS text LANGUAGE sql STABLE
-  RETURN (SELECT format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid %s :inputcollid 100 :args (%s '
-      '{CONST :consttype %s :consttypmod -1 :constcollid 100 :constlen -1 :constbyval false :constisnull false :location -1 :constvalue %s [ %s ]}) :location -1}',
-      oid, coalesce(result, prorettype), CASE prorettype WHEN 'text'::regtype THEN 100 ELSE 0 END, operand, 'sluice.note'::regtype::oid, size, (
+-- The items of one of a node's own fields. The one item of an empty list is <>, as is a list's NULL.
+CREATE FUNCTION sluice.node_field(node text, field text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  rest text := substr(node, 2);
+  token text;
+  items text[];
+BEGIN
+  LOOP
+    rest := ltrim(rest, ' ()');
+    token := CASE WHEN rest ^@ '{' THEN sluice.node_at(rest, 1) ELSE substring(rest FROM '^(?:\\.|[^\\ (){}])+') END;
+    EXIT WHEN token IS NULL OR token ^@ ':' AND items IS NOT NULL;
+    items := CASE WHEN token = ':' || field THEN '{}' WHEN items IS NOT NULL THEN items || token END;
+    rest := substr(rest, length(token) + 1);
+  END LOOP;
+  RETURN items;
+END $$;
+
+-- The bytes are those of a little-endian machine.
+CREATE FUNCTION sluice.note_node(note text) RETURNS text LANGUAGE sql STRICT STABLE
+  RETURN (SELECT format('{CONST :consttype %s :consttypmod -1 :constcollid 100 :constlen -1 :constbyval false :constisnull false :location -1 :constvalue %s [ %s ]}',
+      'sluice.note'::regtype::oid, size, (
         SELECT string_agg(CASE WHEN i < 4 THEN (size << 2 >> i * 8) & 255 ELSE get_byte(bytes, i - 4) END::text, ' ' ORDER BY i) FROM generate_series(0, size - 1) i))
-    FROM pg_proc, convert_to(note, 'UTF8') AS bytes, LATERAL (SELECT length(bytes) + 4) AS s (size) WHERE oid = guard);
+    FROM convert_to(note, 'UTF8') AS bytes, LATERAL (SELECT length(bytes) + 4) AS s (size));
+
+-- result is the type that a polymorphic function gives.
+CREATE FUNCTION sluice.call_node(function oid, result oid, VARIADIC args text[]) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 2 :funccollid %s :inputcollid 100 :args (%s) :location -1}',
+      oid, coalesce(result, prorettype), CASE prorettype WHEN 'text'::regtype THEN 100 ELSE 0 END, array_to_string(args, ' '))
+    FROM pg_proc WHERE oid = function);
+
+-- The second argument of timeless_xml for an XMLTABLE's node, or NULL if that reads no time. JSON is stored as text is, so it passes for a note.
+CREATE FUNCTION sluice.xml_paths_node(node text) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT sluice.call_node(list, 'sluice.note'::regtype,
+      sluice.call_node(list, NULL, VARIADIC sluice.node_field(node, 'rowexpr') || ARRAY(
+        SELECT unnest(ARRAY[sluice.note_node(regexp_replace(name, '^"|"$|\\(.)', '\1', 'g')), uri])
+        FROM unnest(sluice.node_field(node, 'ns_names'), sluice.node_field(node, 'ns_uris')) AS n (name, uri) WHERE name <> '<>')),
+      sluice.call_node(list, NULL, VARIADIC times))
+    FROM CAST('json_build_array("any")'::regprocedure AS oid) AS list, LATERAL (
+      SELECT array_agg(coalesce(nullif(path, '<>'), sluice.note_node(regexp_replace(name, '^"|"$|\\(.)', '\1', 'g'))))
+      FROM unnest(sluice.node_field(node, 'colnames'), (sluice.node_field(node, 'coltypes'))[2:], sluice.node_field(node, 'colexprs')) AS c (name, type, path)
+      WHERE sluice.times_in(type::oid) IS NOT NULL) AS t (times)
+    WHERE times IS NOT NULL);
 
 CREATE FUNCTION sluice.guards_pattern() RETURNS text LANGUAGE sql STABLE
   RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string(
     '{"sluice.timeless(anyelement, sluice.note)", "sluice.timeless_json(json, sluice.note)", "sluice.timeless_jsonb(jsonb, sluice.note)",
     "sluice.timeless_xml(xml, sluice.note)", "sluice.timely_text(anyelement, sluice.note)"}'::regprocedure[]::oid[], '|'));
 
-CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE sql STABLE
+CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE plpgsql STRICT STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  paths CONSTANT text := format('{FUNCEXPR :funcid %s :funcresulttype %s ', 'json_build_array("any")'::regprocedure::oid, 'sluice.note'::regtype::oid);
+BEGIN
+  WHILE strpos(tree, paths) > 0 LOOP
+    tree := replace(tree, sluice.node_at(tree, strpos(tree, paths)), sluice.note_node(''));
+  END LOOP;
   RETURN regexp_replace(regexp_replace(tree, sluice.guards_pattern(), '', 'g'),
     format(' \{CONST :consttype %s [^}]*\}\) :location -1\}', 'sluice.note'::regtype::oid), '', 'g');
+END $$;
 
 -- The fields that json_to_record and its kin may have to make times of, as timeless takes them, or NULL.
 CREATE FUNCTION sluice.time_fields(tree text, result oid) RETURNS text LANGUAGE sql STABLE
@@ -274,22 +325,25 @@ BEGIN
     note := NULL;
     IF node ^@ '{COERCEVIAIO' THEN
       guard := 'sluice.timely_text';
-      SELECT type INTO note FROM substring(node FROM ':resulttype (\d+) [^{}]*\}$') AS type WHERE sluice.times_in(type::oid) IS NOT NULL;
+      SELECT sluice.note_node(type) INTO note FROM substring(node FROM ':resulttype (\d+) [^{}]*\}$') AS type WHERE sluice.times_in(type::oid) IS NOT NULL;
     ELSIF function LIKE '%record%' THEN
       guard := concat('sluice.timeless', '_' || substring(function FROM '^jsonb?'));
-      note := sluice.time_fields(tree, substring(node FROM 'resulttype (\d+)')::oid);
+      note := sluice.note_node(sluice.time_fields(tree, substring(node FROM 'resulttype (\d+)')::oid));
       IF function LIKE '%populate%' THEN
         place := place + length(sluice.node_at(node, place)) + 1;
       END IF;
-    ELSIF function IS NULL AND node !~ '^\{TABLEFUNC :functype 1' THEN -- each column of JSON_TABLE is a JSONEXPR
-      guard := CASE WHEN node ^@ '{JSONEXPR' THEN 'sluice.timeless_jsonb' ELSE 'sluice.timeless_xml' END;
-      place := regexp_instr(node, ':(docexpr|formatted_expr) ', 1, 1, 1);
-      SELECT '{**}' INTO note FROM regexp_matches(node, ':(?:typid|coltypes \(o) ([\d ]*\d)', 'g') AS m, string_to_table(m[1], ' ') AS type
-        WHERE sluice.times_in(type::oid) IS NOT NULL;
+    ELSIF node ^@ '{JSONEXPR' THEN
+      guard := 'sluice.timeless_jsonb';
+      place := regexp_instr(node, ':formatted_expr ', 1, 1, 1);
+      SELECT sluice.note_node('{**}') INTO note FROM regexp_matches(node, ':typid (\d+)', 'g') AS m WHERE sluice.times_in(m[1]::oid) IS NOT NULL;
+    ELSIF node ^@ '{TABLEFUNC' AND NOT node ^@ '{TABLEFUNC :functype 1' THEN -- each column of JSON_TABLE is a JSONEXPR
+      guard := 'sluice.timeless_xml';
+      place := strpos(node, ':docexpr ' || (sluice.node_field(node, 'docexpr'))[1]) + length(':docexpr ');
+      note := sluice.xml_paths_node(node);
     END IF;
     IF note IS NOT NULL THEN
       operand := sluice.node_at(node, place);
-      tree := overlay(tree PLACING sluice.guard_node(guard, hstore, operand, note) FROM start + place - 1 FOR length(operand));
+      tree := overlay(tree PLACING sluice.call_node(guard, hstore, operand, note) FROM start + place - 1 FOR length(operand));
     END IF;
     start := regexp_instr(tree, pattern, start + 1);
   END LOOP;

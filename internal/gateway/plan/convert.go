@@ -75,7 +75,7 @@ func (a *analysis) guardConversions(node *pg.Node) (found bool) {
 			}
 			return false
 		}
-		found = a.guardCast(n) || a.guardRecord(n) || a.guardTable(n) || found
+		found = a.guardCast(n) || a.guardRecord(n) || a.guardJSONPath(n) || a.guardXMLTable(n) || found
 		subquery := n.GetRangeSubselect().GetSubquery()
 		return subquery == nil || !slices.ContainsFunc(a.views, func(v scope.View) bool { return tree.Equal(subquery, v.Definition, nil) })
 	})
@@ -154,13 +154,10 @@ func (a *analysis) guardCall(call *pg.Node, fields []string) bool {
 	return guardDocument(document, routine.RecordGuard(form), fields)
 }
 
-// guardTable covers XMLTABLE, JSON_TABLE and JSON_VALUE, whose paths may lead to any value.
-func (a *analysis) guardTable(n *pg.Node) bool {
+// guardJSONPath covers JSON_TABLE and JSON_VALUE, whose paths may lead to any value.
+func (a *analysis) guardJSONPath(n *pg.Node) bool {
 	var document **pg.Node
-	guard := "timeless"
 	switch {
-	case n.GetRangeTableFunc() != nil:
-		document, guard = &n.GetRangeTableFunc().Docexpr, "timeless_xml"
 	case n.GetJsonTable() != nil:
 		document = &n.GetJsonTable().ContextItem.RawExpr
 	case n.GetJsonFuncExpr() != nil:
@@ -169,13 +166,13 @@ func (a *analysis) guardTable(n *pg.Node) bool {
 		return false
 	}
 	readsTime := tree.Any(n, func(column *pg.Node) bool {
-		types := []*pg.TypeName{column.GetRangeTableFuncCol().GetTypeName(), column.GetJsonTableColumn().GetTypeName(), column.GetJsonFuncExpr().GetOutput().GetTypeName()}
+		types := []*pg.TypeName{column.GetJsonTableColumn().GetTypeName(), column.GetJsonFuncExpr().GetOutput().GetTypeName()}
 		return slices.ContainsFunc(types, func(t *pg.TypeName) bool { return t != nil && a.timeFields("", t) != nil })
 	})
-	if readsTime && guard == "timeless" && ((*document).GetAConst() != nil || (*document).GetParamRef() != nil) { // which may have no type yet
+	if readsTime && ((*document).GetAConst() != nil || (*document).GetParamRef() != nil) { // which may have no type yet
 		*document = tree.Cast(*document, "pg_catalog", "jsonb")
 	}
-	return readsTime && guardDocument(document, guard, []string{catalog.AnyValue})
+	return readsTime && guardDocument(document, "timeless", []string{catalog.AnyValue})
 }
 
 func (s source) timeFields(name string, t *pg.TypeName) []string {

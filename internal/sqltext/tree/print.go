@@ -109,6 +109,7 @@ func deparseParenthesized(statement *pg.Node) string {
 			operands[n] = isOperation(n)
 		}
 		operands[n.GetTypeCast().GetArg()], operands[n.GetAIndirection().GetArg()] = true, true
+		operands[n.GetRangeTableFunc().GetDocexpr()] = true
 		operands[n.GetMultiAssignRef().GetSource()] = false
 		return true
 	})

@@ -45,6 +45,7 @@ SELECT count(*) FROM t, looped(word) WHERE a = now() AND b = now() AND gone IS N
 SELECT count(*) FROM t WHERE many(word) AND padded::timestamptz = now() AND word::name::timestamptz = now() AND date(word) = current_date
 SELECT count(*) FROM t WHERE lower(('{[' || word || ',)}')::tstzmultirange) = now() AND (('{' || word || '}')::moment[])[1] = now()
 SELECT count(*) FROM cast_ranges WHERE lower(s) = localtime AND day = current_date
+SELECT count(*) FROM t, XMLTABLE('/e' PASSING xmlelement(name e, word) COLUMNS at timestamptz PATH '.') x WHERE x.at = now() AND from_xml(word) = now()
 DO $$ DECLARE v timestamptz; BEGIN SELECT chr(110) || 'ow' INTO v; ASSERT v = now(); END $$
 COMMIT
 refused: SELECT as_row('x', word) FROM t
@@ -52,7 +53,6 @@ refused: SELECT from_text('(x,' || word || ')') FROM t
 refused: SELECT from_json(doc) FROM t
 refused: SELECT populated(doc) FROM t
 refused: SELECT atomic_json(doc::json) FROM t
-refused: SELECT from_xml(word) FROM t
 refused: SELECT blind(word) FROM t
 refused: SELECT * FROM records
 refused: SELECT * FROM counted
@@ -60,7 +60,6 @@ refused: SELECT * FROM cast_rows
 refused: SELECT * FROM marked
 refused: SELECT ('(x,' || word || ')')::event FROM t
 refused: SELECT (jsonb_populate_record(t, doc)).at FROM t
-refused: SELECT x.* FROM t, XMLTABLE('/e' PASSING xmlelement(name e, word) COLUMNS at timestamptz PATH '.') x
 
 -- Other text passes as before.
 DELETE FROM t

@@ -52,8 +52,8 @@ refused: INSERT INTO lines SELECT k, next_no(k) FROM tenants, generate_series(1,
 CREATE TABLE documents (k int, x xml)
 sluice: SELECT create_distributed_table('documents', 'k')
 INSERT INTO documents VALUES (1, '<r><t>&#110;ow</t></r>'), (2, '<r><t>n<!-- -->o<![CDATA[w]]></t></r>'), (3, '<r><t>&#50;001-01-01</t></r>')
-refused: SELECT t FROM documents, XMLTABLE('/r' PASSING x COLUMNS t date) WHERE k = 1
-refused: SELECT t FROM documents, XMLTABLE('/r' PASSING x COLUMNS t date) WHERE k = 2
+SELECT t = current_date FROM documents, XMLTABLE('/r' PASSING x COLUMNS t date) WHERE k = 1
+SELECT t = current_date FROM documents, XMLTABLE('/r' PASSING x COLUMNS t date) WHERE k = 2
 SELECT t FROM documents, XMLTABLE('/r' PASSING x COLUMNS t date) WHERE k = 3
 CREATE FUNCTION as_time(j jsonb) RETURNS time LANGUAGE plpgsql AS $$ DECLARE t time; BEGIN SELECT x INTO t FROM (SELECT (j ->> 0)::interval AS x) s; RETURN t; END $$
 SELECT as_time('["23 hours"]')
