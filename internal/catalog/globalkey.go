@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -43,7 +47,7 @@ var keySpellings = map[string]string{
 	"int8":        "(%s)::int8::text",
 	"numeric":     "sluice.key_text((%s)::numeric)",
 	"text":        "(%s)::text",
-	"bpchar":      "(%s)::pg_catalog.bpchar::text",
+	"bpchar":      "rtrim((%s)::text, ' ')",
 	"citext":      `lower((%s)::text COLLATE "default")`,
 	"anyenum":     "sluice.enum_label(%s)",
 	"uuid":        "(%s)::uuid::text",
@@ -59,6 +63,21 @@ var keySpellings = map[string]string{
 
 // Spelling returns SQL for a text that stands for the part's value, and for all equal ones. It needs a search path of pg_catalog alone.
 func (p KeyPart) Spelling() string { return fmt.Sprintf(keySpellings[p.Type], p.SQL) }
+
+// Compares reports whether the part is that column, under its type's own equality.
+func (p KeyPart) Compares(c *Column) bool {
+	named := p.Column != 0 && (p.SQL == c.Name || p.SQL == `"`+strings.ReplaceAll(c.Name, `"`, `""`)+`"`)
+	return named && (p.Type == "citext") == c.Base.Caseless && (p.Type == "bpchar") == (c.Base.OID == pgtype.BPCharOID)
+}
+
+// Condition returns the SQL that a row must pass to be in the key.
+func (k *GlobalKey) Condition() string { return cmp.Or(k.Predicate, "true") }
+
+// Locates reports whether, between statements, each value of k has exactly one entry.
+func (c *Catalog) Locates(k *GlobalKey) bool {
+	_, hasEntries := c.tableKeys[k.ID]
+	return hasEntries && k.Built
+}
 
 // misfit completes "the index ..." and says why k cannot be enforced, or returns "".
 func (k *GlobalKey) misfit() string {

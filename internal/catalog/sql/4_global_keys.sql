@@ -26,13 +26,19 @@ DECLARE
   -- A count would be rolled back with a savepoint, and come again.
   this_round CONSTANT bigint := coalesce(pg_sluice.round(), (extract(epoch FROM clock_timestamp()) * 1000000)::bigint);
   first CONSTANT boolean := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards);
+  owner CONSTANT bigint := sluice.text_hash(shard_key);
 BEGIN
+  -- An upsert sends a row to the shard of the one in conflict, which may have gone. As in sluice.misplaced, no function can catch this.
+  IF change > 0 AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function or trigger gave a row a shard key that belongs on another shard',
+      HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
+  END IF;
   IF first THEN
     PERFORM set_config('sluice.key_round', this_round::text, true);
     SET CONSTRAINTS sluice.keys_checked DEFERRED;
   END IF;
   INSERT INTO sluice.key_notes
-  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), sluice.text_hash(shard_key), change, left(shown, 8192));
+  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192));
   RETURN false;
 END $$;
 
@@ -106,7 +112,35 @@ BEGIN
   EXECUTE format('INSERT INTO %s SELECT unnest($1), unnest($2)', pg_sluice.entries(key)) USING digests, owners;
 END $$;
 
-CREATE FUNCTION sluice.release_keys(key text, digests uuid[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Makes those entries that do not exist, and returns the others. It waits for whoever is making or removing one.
+CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS TABLE (digest uuid, owner bigint)
+  LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  taken uuid[];
+  takers bigint[];
+BEGIN
+  PERFORM sluice.authorize(token);
+  LOOP
+    EXECUTE format('WITH made AS (INSERT INTO %s SELECT unnest($1), unnest($2) ON CONFLICT DO NOTHING RETURNING digest)
+      SELECT array_agg(d), array_agg(o) FROM unnest($1, $2) AS wanted (d, o) WHERE NOT EXISTS (SELECT FROM made WHERE digest = d)', pg_sluice.entries(key))
+      INTO digests, owners USING digests, owners;
+    EXIT WHEN digests IS NULL;
+    EXECUTE format('SELECT array_agg(digest), array_agg(owner) FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) INTO taken, takers USING digests;
+    RETURN QUERY SELECT unnest(taken), unnest(takers);
+    -- At READ COMMITTED an entry may have gone between the two.
+    SELECT array_agg(d), array_agg(o) INTO digests, owners FROM unnest(digests, owners) AS wanted (d, o)
+      LEFT JOIN unnest(taken) AS seen ON seen = d WHERE seen IS NULL;
+    EXIT WHEN digests IS NULL;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION sluice.find_key(key text, digest uuid, token bytea) RETURNS TABLE (owner bigint, version xid) LANGUAGE plpgsql STABLE :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN QUERY EXECUTE format('SELECT owner, xmin FROM %s WHERE digest = $1', pg_sluice.entries(key)) USING digest;
+END $$;
+
+CREATE FUNCTION sluice.release_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   deletion CONSTANT text := format('DELETE FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key));
   deleted bigint;

@@ -59,7 +59,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	}
 	r.env.txn.Record()
 	if p.ChangesGlobalKeys {
-		r.keyWrites = new(keyWrites)
+		r.keyWrites = r.newKeyWrites()
 	}
 	c.sight.copySees = p.Sees || p.Seeing != nil
 	j.result, j.continues = c, true

@@ -50,8 +50,21 @@ func (d dealt) owners(e *execution) (owners []int, targets []target, err error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	owners, targets = deal(hashes, e.run.env.Catalog.Ranges)
-	return owners, targets, nil
+	ranges := e.run.env.Catalog.Ranges
+	if d.Upsert == nil {
+		owners, targets = deal(hashes, ranges)
+		return owners, targets, nil
+	}
+	met, allNew, err := e.meetConflicts(d.Upsert, e.tables[d.Step], hashes)
+	owners, targets = deal(met, ranges)
+	for i := range targets {
+		t := &targets[i]
+		// A row may end up under its own key, or meet one that has taken the value since.
+		if t.keys.All = t.keys.All || !allNew; t.keys.All {
+			t.keys.Hashes = nil
+		}
+	}
+	return owners, targets, err
 }
 
 // deal returns the shard of each hash, and the shards that have any.

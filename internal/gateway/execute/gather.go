@@ -50,7 +50,7 @@ func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 		err = e.drain(parts, gathered.add)
 	}
 	if err != nil {
-		return err
+		return e.run.keyWrites.explainMisplaced(err)
 	}
 	e.job.changed = e.job.changed || step.Effect != shardwire.Reads
 	e.tables = append(e.tables, gathered)

@@ -16,13 +16,23 @@ import (
 
 // keyWrites follows such a statement.
 type keyWrites struct {
+	checker globalkey.Checker
+	// shards may have notes.
 	shards []int
-	result checked
+	// noteless says that the statement changes no key, and only has to run by itself.
+	noteless bool
+	result   checked
+	// misplaced, if set, is the error for a row that a shard rejects as another's.
+	misplaced error
+}
+
+func (r *Run) newKeyWrites() *keyWrites {
+	return &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel}}
 }
 
 func (w *keyWrites) add(parts []txn.Statement) {
 	for i := range parts {
-		if parts[i].Changes() && !slices.Contains(w.shards, parts[i].Shard) {
+		if parts[i].Changes() && !w.noteless && !slices.Contains(w.shards, parts[i].Shard) {
 			w.shards = append(w.shards, parts[i].Shard)
 		}
 	}
@@ -36,12 +46,17 @@ func (r *Run) checkGlobalKeys() error {
 	if err := r.endBatch(); err != nil {
 		return err
 	}
-	checker := globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel}
-	err := checker.Check(r.keyWrites.shards)
+	err := r.updateEntries()
 	if errors.Is(err, txn.ErrStaleSchema) { // the statement has run, so it cannot just be planned again
 		return txn.RestartOutdated()
 	}
 	return err
+}
+
+func (r *Run) updateEntries() error {
+	shards := r.keyWrites.shards
+	r.keyWrites.shards = nil
+	return r.keyWrites.checker.Check(shards)
 }
 
 // withKeysChecked returns the result of a statement, or of its latest FETCH, as the client may get it.
@@ -91,7 +106,7 @@ func (c *checked) runAndCheck() error {
 	for {
 		messages, err := c.inner.Next()
 		if err != nil {
-			return err
+			return c.run.keyWrites.explainMisplaced(err)
 		}
 		if messages == nil {
 			c.tag = c.inner.appendTag(nil)

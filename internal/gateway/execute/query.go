@@ -100,6 +100,14 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 	if r.whole(q) != nil {
 		return r.newExecution(j, q, q.AsWhole()), nil
 	}
+	if l := r.newLookup(j, q); l != nil {
+		if !first {
+			return nil, nil
+		}
+		if e, err := r.chooseLookup(j, q, l); e != nil || err != nil {
+			return e, err
+		}
+	}
 	if split := r.split(j, q.Split); split != nil {
 		return &execution{run: r, job: j, query: q, ending: split}, nil
 	}

@@ -1,7 +1,6 @@
 package globalkey
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,7 +54,7 @@ type capture struct {
 }
 
 func captureOf(k catalog.TableKey, row string) (c capture, err error) {
-	counts, visible := []string{cmp.Or(k.Predicate, "true")}, []string{"NOT row_security_active(tableoid)"}
+	counts, visible := []string{k.Condition()}, []string{"NOT row_security_active(tableoid)"}
 	var spelled, shown []string
 	for _, p := range k.Parts {
 		spelled = append(spelled, bytewise(p.Spelling()))

@@ -28,12 +28,16 @@ type Checker struct {
 	Run func([]txn.Statement) ([][]byte, error)
 	// Building says that the notes are of rows that were there before the key.
 	Building bool
+
+	// reserved has the entries that Meet has made ahead of their rows.
+	reserved map[Value]note
+	// met has the values for which ON CONFLICT was sent to a row. One is a duplicate only if it has changed hands since.
+	met map[Value]uint64
 }
 
 // note is a value that a row has got, or has given up.
 type note struct {
-	key    catalog.TableKey
-	digest string
+	Value
 	// owner is the hash of the row's shard key, as a bigint.
 	owner  string
 	claims bool
@@ -73,11 +77,11 @@ func (c *Checker) Check(shards []int) error {
 		if sources = left; !anyReleasing(sources) {
 			due, claims = append(due, claims...), nil
 		}
-		if err := c.write(due); err != nil {
+		if err := c.write(c.redeem(due)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.cancelReserved()
 }
 
 func anyReleasing(sources []source) bool {
@@ -130,7 +134,7 @@ func (c *Checker) readPage(messages []byte) (page []note, more bool, err error) 
 		if !known {
 			return nil, false, txn.RestartOutdated()
 		}
-		page = append(page, note{key: key, digest: string(row[1]), owner: string(row[2]), claims: string(row[3]) == "t", shown: row[4]})
+		page = append(page, note{Value: Value{key, Digest(row[1])}, owner: string(row[2]), claims: string(row[3]) == "t", shown: row[4]})
 	}
 	return page, false, nil
 }

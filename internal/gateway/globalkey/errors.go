@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -21,7 +22,10 @@ func (c *Checker) explain(err error, notes []note) error {
 	}
 	digest := digestText.FindString(e.Detail)
 	for _, n := range notes {
-		if n.claims && n.digest == digest && strings.HasSuffix(e.TableName, n.key.ID) {
+		if n.claims && n.Digest == Digest(digest) && strings.HasSuffix(e.TableName, n.Key.ID) {
+			if _, met := c.met[n.Value]; met {
+				return txn.Restart("a concurrent transaction has replaced the row in conflict")
+			}
 			*e = *c.violation(n) // the transaction knows the error that wraps e
 			break
 		}
@@ -34,14 +38,14 @@ func (c *Checker) violation(n note) *sqlerr.Error {
 	if c.Building {
 		message, detail = `could not create unique index "%s"`, "Key (%s)=(%s) is duplicated."
 	}
-	e := sqlerr.New(uniqueViolation, message, n.key.Name)
-	e.SchemaName, e.TableName, e.ConstraintName = n.key.Table.Schema, n.key.Table.Name, n.key.Name
+	e := sqlerr.New(uniqueViolation, message, n.Key.Name)
+	e.SchemaName, e.TableName, e.ConstraintName = n.Key.Table.Schema, n.Key.Table.Name, n.Key.Name
 	var labels []string
-	for _, p := range n.key.Parts {
+	for _, p := range n.Key.Parts {
 		labels = append(labels, p.Label)
 	}
 	switch {
-	case c.Building && n.key.Table.RowSecurity: // the rows were read past any policy
+	case c.Building && n.Key.Table.RowSecurity: // the rows were read past any policy
 		e.Detail = "Duplicate keys exist."
 	case n.shown != nil:
 		e.Detail = fmt.Sprintf(detail, strings.Join(labels, ", "), n.shown)

@@ -27,6 +27,7 @@ func (a *analysis) explicitDefault(r *catalog.Relation, c *catalog.Column) (*pg.
 	if c.Default == "" && !isKey || c.Generated {
 		return nil, nil
 	}
+	isKey = isKey || slices.Contains(a.arbitrated, c)
 	expr := a.defaultExpr(c)
 	supplied := a.supply(expr)
 	t := a.traits(expr)

@@ -35,6 +35,8 @@ type analysis struct {
 	// sets are the settings that its code may change, and setsOnCopies those that a reference table's may, on every shard alike.
 	sets, setsOnCopies []catalog.Setting
 	reach              reach
+	// arbitrated are the columns that decide whether an inserted row conflicts in a global key.
+	arbitrated []*catalog.Column
 	// unsearched, unless nil, is a table that reach does not count as read by the statement itself.
 	unsearched *scope.Source
 	// clockTexts are the constants that may be times, until the statement is settled.
@@ -155,6 +157,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		return nil, err
 	}
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, q.Access.Blind
+	if q.arbitrates = a.arbitrated != nil; route.All && !q.Spreads && len(a.catalog.TableKeys()) > 0 {
+		q.Lookup = a.lookup()
+	}
 	q.Turn, q.Split, q.writesIdentity = a.turn(), a.split(q.Whole), a.writesIdentity()
 	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root)) {
 		q.Split = nil
@@ -184,7 +189,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
 		return everywhere, err
 	}
-	return a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.arbitrated != nil || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

@@ -18,7 +18,7 @@ import (
 // one key is proved or declared to. A trigger that changes a key is checked only after the row has met the table's indexes.
 func (q *Query) KeepsKeys() bool {
 	cat := q.spread.source.catalog
-	return cat != nil && (q.Effect == shardwire.Reads || !triggersChangeKeys(cat, q.Reached))
+	return cat != nil && !q.arbitrates && (q.Effect == shardwire.Reads || !triggersChangeKeys(cat, q.Reached))
 }
 
 // keepsKeys is that of a Query. Each row goes to its own key's shard.

@@ -356,6 +356,9 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 	if f.scattered && b.passesOIDs && b.readsOIDs(bound) {
 		return nil, errObjectIDs
 	}
+	if err := b.checkUpserts(step, bound); err != nil {
+		return nil, err
+	}
 	b.exempt(step, bound, f.byLocks)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {

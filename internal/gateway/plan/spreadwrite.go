@@ -38,6 +38,8 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 		return b.try(node, b.writeCopies, b.changeByKey)
 	case node.GetMergeStmt() != nil:
 		return b.try(node, b.mergeInPlace, b.mergeGathered)
+	case b.assignedKeys(bound, q) == nil && b.arbiters(q) != nil:
+		return b.try(node, b.insertGathered)
 	case b.assignedKeys(bound, q) == nil && insert != nil:
 		return b.try(node, b.insertInPlace, b.insertGathered)
 	case b.assignedKeys(bound, q) == nil:
@@ -150,6 +152,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		key := tree.Ref(inputColumn(slices.Index(columns, r.KeyColumn())))
 		rows.TargetList = append(rows.TargetList, storedKey(r, key))
 	}
+	upsert := b.addArbiters(q, rows, columns)
 	in, err := b.gatherRows(rows)
 	if err != nil {
 		return fragment{}, err
@@ -161,6 +164,9 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		f.insert.ofValues = ofValues
 		if b.shardsNumber(r) {
 			deal.Draws, f.insert.inRuns, f.insert.inPieces = true, b.insertsInRuns(r, insert), false
+		}
+		if deal.Upsert = upsert; upsert != nil {
+			f.insert.ofValues, f.insert.inRuns, f.insert.inPieces = false, false, false
 		}
 	}
 	return f, err

@@ -6,7 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -23,8 +22,8 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 	if r.Through != nil && slices.ContainsFunc(a.bound.Queries, func(other *scope.Query) bool { return other.Target != nil && other != a.bound.Root }) {
 		return sqlerr.Unsupported("Write to the table itself.", "a statement with writes in WITH cannot write through the view %s", r.Name)
 	}
-	if k := a.catalog.GlobalArbiter(r, routine.ConflictOf(q.Write.GetInsertStmt())); k != nil {
-		return sqlerr.Unsupported(catalog.ArbiterHint, "ON CONFLICT cannot use %s, which leaves out the shard key", k.Name)
+	if err := a.prepareUpsert(q); err != nil {
+		return err
 	}
 	var updated []string
 	for _, set := range assignments(q.Write) {
@@ -151,7 +150,7 @@ func (s source) assignedKeys(bound *scope.Statement, q *scope.Query) []*pg.Node 
 func (s source) setKeys(bound *scope.Statement, q *scope.Query) (exprs []*pg.Node) {
 	key := q.Target.Relation.KeyColumn().Name
 	for _, set := range assignments(q.Write) {
-		// A row in conflict has the key of the excluded row, because every index that ON CONFLICT may use includes the key.
+		// A row in conflict has the key of the excluded row, unless it conflicts in a global key. See physical.Upsert.Moves.
 		unchanged := bound.Columns[set.value.GetColumnRef()] == q.Target.Key() ||
 			q.Write.GetInsertStmt() != nil && tree.Equal(set.value, tree.Ref("excluded", key), nil)
 		if set.column == key && !unchanged {

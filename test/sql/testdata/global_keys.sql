@@ -95,9 +95,6 @@ INSERT INTO club SELECT generate_series(11, 19)
 -- ON CONFLICT may use the keys that have the shard key.
 INSERT INTO locker VALUES (1, 11) ON CONFLICT (club, number) DO UPDATE SET number = 21 RETURNING *
 error: INSERT INTO locker VALUES (2, 12) ON CONFLICT ON CONSTRAINT locker_club_number_key DO UPDATE SET number = 21
-refused: INSERT INTO locker VALUES (2, 13) ON CONFLICT DO NOTHING
-refused: INSERT INTO locker VALUES (2, 13) ON CONFLICT (number) DO NOTHING
-refused: INSERT INTO locker VALUES (2, 13) ON CONFLICT ON CONSTRAINT locker_pkey DO NOTHING
 refused: INSERT INTO patrons VALUES (2, 13) ON CONFLICT (number) DO NOTHING
 CREATE FUNCTION quietly(c int) RETURNS void LANGUAGE sql AS 'INSERT INTO locker VALUES (2, c) ON CONFLICT DO NOTHING'
 refused: SELECT quietly(13)

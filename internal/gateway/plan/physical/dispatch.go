@@ -43,6 +43,22 @@ type Deal struct {
 	Draws bool
 	// AndRoute says that the step's Route names the shards to run on, which cover those of the rows.
 	AndRoute bool
+	// Upsert, if set, sends a row to the shard of the one that it conflicts with in a global key.
+	Upsert *Upsert `json:",omitempty"`
+}
+
+// Upsert describes ON CONFLICT on global keys.
+type Upsert struct {
+	Arbiters []Arbiter
+	// Skips says that a row may be left out for another reason than a conflict in those, and
+	// Frees that DO UPDATE may give up the value in conflict. Moves says that it sets the shard key.
+	Skips, Frees, Moves bool
+}
+
+// Arbiter is a global key, by its ID. The dealt rows' Column is NULL if a row is not in the key, and the spellings of its parts follow.
+type Arbiter struct {
+	Key    string
+	Column int
 }
 
 // Copies has every shard do the same to its own copy. Shard 0 goes first, and only its rows and count are used.

@@ -1,0 +1,80 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// meetConflicts returns where the rows of an upsert go, given the hashes of their own shard keys. AllNew says that none meets a stored row.
+func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64) (met []uint64, allNew bool, err error) {
+	r := e.run
+	if e.onlyPlans || len(own) == 0 {
+		return own, true, nil
+	}
+	// The statement's earlier steps may have changed these keys.
+	if err := r.updateEntries(); err != nil {
+		return nil, false, err
+	}
+	proposed := make([]globalkey.Proposed, len(own))
+	for i := range proposed {
+		proposed[i].Owner = own[i]
+	}
+	for _, a := range u.Arbiters {
+		k := r.env.Catalog.TableKeys()[a.Key]
+		for i, row := range rows.slice(a.Column, 1+len(k.Parts)) {
+			isNull := func(value []byte) bool { return value == nil }
+			if row[0] != nil && (k.NullsEqual || !slices.ContainsFunc(row, isNull)) {
+				proposed[i].Values = append(proposed[i].Values, globalkey.Value{Key: k, Digest: globalkey.DigestOf(row[1:])})
+			}
+		}
+	}
+	e.job.changed = true
+	meeting, err := r.keyWrites.checker.Meet(proposed, u.Frees)
+	if err != nil {
+		return nil, false, err
+	}
+	met, ranges := meeting.Owners, r.env.Catalog.Ranges
+	if !slices.EqualFunc(met, own, func(a, b uint64) bool { return ranges.Shard(a) == ranges.Shard(b) }) {
+		r.keyWrites.misplaced = misplacement(u, meeting.Chained, len(own))
+	}
+	return met, !meeting.Stored, nil
+}
+
+// misplacement explains why a row that was sent to meet another would be stored on that one's shard.
+func misplacement(u *physical.Upsert, chained bool, rows int) error {
+	switch {
+	case u.Moves:
+		return sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row to another shard")
+	case chained && u.Skips, rows > 1 && u.Frees:
+		return sqlerr.Unsupported("Insert one row at a time.", "across shards, whether a row of this INSERT conflicts cannot depend on what becomes of an earlier one")
+	}
+	return txn.Restart("a concurrent transaction has removed the row in conflict")
+}
+
+// explainMisplaced replaces a shard's error for such a row.
+func (w *keyWrites) explainMisplaced(err error) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && w != nil && w.misplaced != nil && e.Code == "P0004" && e.SchemaName == "sluice" {
+		return w.misplaced
+	}
+	return err
+}
+
+// slice returns the rows of n columns.
+func (t *table) slice(from, n int) [][][]byte {
+	rows := make([][][]byte, t.rows)
+	for column := from; column < from+n; column++ {
+		rest := t.column(column).elements()
+		for i := range rows {
+			var value []byte
+			value, rest, _ = pgwire.CutValue(rest)
+			rows[i] = append(rows[i], value)
+		}
+	}
+	return rows
+}

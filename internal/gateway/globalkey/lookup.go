@@ -1,0 +1,98 @@
+package globalkey
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// Digest names an entry. It is a uuid in its canonical text.
+type Digest string
+
+// DigestOf computes what pg_sluice.digest does for a value, given as each part's catalog.KeyPart.Spelling. Nil is NULL.
+func DigestOf(spellings [][]byte) Digest {
+	elements := make([]string, len(spellings))
+	for i, s := range spellings {
+		elements[i] = arrayElement(s)
+	}
+	sum := sha256.Sum256([]byte(arrayOf(elements)))
+	return Digest(fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16]))
+}
+
+var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// arrayElement quotes exactly when PostgreSQL's array_out does.
+func arrayElement(value []byte) string {
+	switch s := string(value); {
+	case value == nil:
+		return "NULL"
+	case s == "" || strings.EqualFold(s, "null") || strings.ContainsAny(s, "\"\\{}, \t\n\r\v\f"):
+		return `"` + elementEscaper.Replace(s) + `"`
+	default:
+		return s
+	}
+}
+
+func (d Digest) hash() uint64 { return shardkey.Sum([]byte(d)) }
+
+// Spell returns the Spelling of the one value that a column of type t can have if it equals v. It declines if only PostgreSQL can tell.
+func Spell(t shardkey.Type, v shardkey.Value) (spelling []byte, ok bool) {
+	text, ok := t.Text(v)
+	switch family := t.Family(); {
+	case !ok:
+		return nil, false
+	case t.OID == pgtype.BPCharOID || family != shardkey.String && family != shardkey.Caseless && family != shardkey.Enum:
+	case v.OID == pgtype.BPCharOID: // the comparison may ignore trailing spaces
+		return nil, false
+	case strings.Contains(text, "\v"): // releases of PostgreSQL differ in whether they quote it
+		return nil, false
+	default: // unlike a shard key's text, a spelling keeps them
+		text += strings.Repeat(" ", len(v.Data)-len(text))
+	}
+	return append([]byte{}, text...), true
+}
+
+// Entry is what a lookup found. Two are equal only if the entry has stayed the same in between.
+type Entry struct {
+	Found bool
+	// Owner is the hash of the row's shard key.
+	Owner   uint64
+	version string
+}
+
+// Find returns the part that reads an entry by the statement's snapshot. ReadEntry takes its messages.
+func Find(cat *catalog.Catalog, k catalog.TableKey, d Digest) txn.Statement {
+	s := catalog.Privileged("find_key", k.ID, string(d))
+	s.Access = shardwire.Access{Proved: true, Traceless: true, NoCode: true, Shallow: true, Lockless: true, Shares: true, Sifted: true}
+	s.Access.Reads, s.Access.Keys.Hashes = cat.Roots(k.Table.OID), []uint64{d.hash()}
+	return txn.Statement{Statement: s, Shard: cat.Ranges.Shard(d.hash())}
+}
+
+// ReadEntry reads the answer to Find.
+func ReadEntry(messages []byte) (Entry, error) {
+	rows, err := pgwire.Rows(messages)
+	if err != nil || len(rows) == 0 {
+		return Entry{}, err
+	}
+	if len(rows[0]) != 2 {
+		return Entry{}, errMalformed
+	}
+	owner, err := parseOwner(rows[0][0])
+	return Entry{true, owner, string(rows[0][1])}, err
+}
+
+func parseOwner(text []byte) (uint64, error) {
+	owner, err := strconv.ParseInt(string(text), 10, 64)
+	return uint64(owner), err
+}
+
+func formatOwner(owner uint64) string { return strconv.FormatInt(int64(owner), 10) }

@@ -1,0 +1,154 @@
+package globalkey
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+)
+
+// ON CONFLICT is left to PostgreSQL: each row goes to the shard of the row that it conflicts with, if there is one.
+// To learn that, its values are reserved first, which also makes other writers of them wait. An entry that
+// exists is not locked, since a DELETE takes the row before the entry. If the row has gone by the time that the
+// new one arrives, pg_sluice.note rejects that as misplaced.
+
+// Value is a value of a global key.
+type Value struct {
+	Key    catalog.TableKey
+	Digest Digest
+}
+
+// Proposed is a row of an INSERT.
+type Proposed struct {
+	// Owner is the hash of its shard key.
+	Owner uint64
+	// Values are those that it has in the keys that ON CONFLICT watches.
+	Values []Value
+}
+
+// Meeting says where proposed rows go.
+type Meeting struct {
+	// Owners has for each the hash of the shard key under which it may conflict, or else its own.
+	Owners []uint64
+	// Stored says that some row meets one that is stored, and Chained that some follows an earlier one of these to another key.
+	Stored, Chained bool
+}
+
+// Meet reserves the values that no row has, and finds the owners of the others. Rekeys says that the statement may give stored rows other values.
+func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
+	wanted := map[Value]bool{}
+	var notes []note
+	for _, row := range rows {
+		for _, v := range row.Values {
+			if !wanted[v] {
+				wanted[v], notes = true, append(notes, note{Value: v, owner: formatOwner(row.Owner), claims: true})
+			}
+		}
+	}
+	stored, err := c.reserve(notes)
+	if err != nil {
+		return m, err
+	}
+	added := map[Value]uint64{}
+	for _, row := range rows {
+		owner, exists := firstOwner(stored, row.Values)
+		if !exists {
+			owner, exists = firstOwner(added, row.Values)
+			m.Chained = m.Chained || exists && owner != row.Owner
+		}
+		if !exists {
+			owner = row.Owner
+			for _, v := range row.Values {
+				added[v] = owner
+			}
+		}
+		m.Owners = append(m.Owners, owner)
+	}
+	if m.Stored = len(stored) > 0; !rekeys {
+		c.met = stored
+	}
+	return m, nil
+}
+
+func firstOwner(owners map[Value]uint64, values []Value) (uint64, bool) {
+	for _, v := range values {
+		if owner, ok := owners[v]; ok {
+			return owner, true
+		}
+	}
+	return 0, false
+}
+
+// reserve makes the entries that do not exist, and returns the owners of the others.
+func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
+	stored := map[Value]uint64{}
+	for _, batch := range c.batches(notes) {
+		parts := make([]txn.Statement, len(batch))
+		for i, ch := range batch {
+			parts[i] = c.part(ch, "reserve_keys")
+			parts[i].Access.Refers = c.Catalog.Roots(ch.key.Table.OID)
+		}
+		answers, err := c.Run(parts)
+		if err != nil {
+			return nil, withoutContext(err)
+		}
+		for i, messages := range answers {
+			if err := readOwners(messages, batch[i].key, stored); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if c.reserved == nil {
+		c.reserved = map[Value]note{}
+	}
+	for _, n := range notes {
+		if _, exists := stored[n.Value]; !exists {
+			c.reserved[n.Value] = n
+		}
+	}
+	return stored, nil
+}
+
+// readOwners reads rows of a digest and its owner.
+func readOwners(messages []byte, k catalog.TableKey, into map[Value]uint64) error {
+	rows, err := pgwire.Rows(messages)
+	for _, row := range rows {
+		if len(row) != 2 {
+			return errMalformed
+		}
+		if into[Value{k, Digest(row[0])}], err = parseOwner(row[1]); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// redeem leaves out the claims for which just the right entry has been reserved, and has the others replace theirs.
+func (c *Checker) redeem(notes []note) (due []note) {
+	if len(c.reserved) == 0 {
+		return notes
+	}
+	for _, n := range notes {
+		if r, ok := c.reserved[n.Value]; ok && n.claims {
+			if delete(c.reserved, n.Value); r.owner == n.owner {
+				continue
+			}
+			r.claims = false
+			due = append(due, r)
+		}
+		due = append(due, n)
+	}
+	return due
+}
+
+// cancelReserved removes the entries that no row has come to use.
+func (c *Checker) cancelReserved() error {
+	unused := slices.Collect(maps.Values(c.reserved))
+	for i := range unused {
+		unused[i].claims = false
+	}
+	c.reserved = nil
+	return c.write(unused)
+}

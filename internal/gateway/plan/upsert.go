@@ -1,0 +1,205 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// An INSERT whose ON CONFLICT watches a global key has its rows evaluated first, with their values in that key. See globalkey.Checker.Meet.
+
+// arbiters returns those keys. It covers every index that PostgreSQL may infer from a target that lacks the shard key.
+func (s source) arbiters(q *scope.Query) (keys []*catalog.GlobalKey) {
+	insert, r := q.Write.GetInsertStmt(), q.Target.Relation
+	if r == nil || s.catalog.GlobalArbiter(r, routine.ConflictOf(insert)) == nil {
+		return nil
+	}
+	target := insert.OnConflictClause.Infer
+	var alike []*catalog.GlobalKey
+	for i := range r.GlobalKeys {
+		k := &r.GlobalKeys[i]
+		repeated := slices.ContainsFunc(keys, func(other *catalog.GlobalKey) bool { return other.ID == k.ID })
+		switch {
+		case repeated:
+		case target == nil, target.Conname == k.Name:
+			keys = append(keys, k)
+		case target.Conname == "" && hasParts(k, target.IndexElems) && (k.Predicate == "" || target.WhereClause != nil):
+			if alike = append(alike, k); spellsOut(k, target) {
+				keys = append(keys, k)
+			}
+		}
+	}
+	if keys == nil { // only PostgreSQL knows which of them it takes
+		return alike
+	}
+	return keys
+}
+
+// hasParts reports whether a target names a key's columns, and has expressions if the key does.
+func hasParts(k *catalog.GlobalKey, elements []*pg.Node) bool {
+	var named, wanted []string
+	for _, n := range elements {
+		e := n.GetIndexElem()
+		if fields := e.Expr.GetColumnRef().GetFields(); fields != nil {
+			named = append(named, fields[len(fields)-1].GetString_().GetSval())
+		} else {
+			named = append(named, e.Name)
+		}
+	}
+	for _, part := range k.Parts {
+		if part.Column == 0 {
+			wanted = append(wanted, "")
+		} else {
+			wanted = append(wanted, usedColumns(part.SQL)[0])
+		}
+	}
+	return slices.Equal(slices.Compact(slices.Sorted(slices.Values(named))), slices.Compact(slices.Sorted(slices.Values(wanted))))
+}
+
+// spellsOut reports whether a target repeats a key's expressions and predicate, but for casts and schemas.
+func spellsOut(k *catalog.GlobalKey, target *pg.InferClause) bool {
+	given := tree.Conjuncts(target.WhereClause)
+	for _, n := range target.IndexElems {
+		if expr := n.GetIndexElem().Expr; expr != nil {
+			given = append(given, expr)
+		}
+	}
+	var wanted []*pg.Node
+	if k.Predicate != "" {
+		wanted = tree.Conjuncts(tree.Expr(k.Predicate))
+	}
+	for _, part := range k.Parts {
+		if part.Column == 0 {
+			wanted = append(wanted, tree.Expr(part.SQL))
+		}
+	}
+	return !slices.ContainsFunc(wanted, func(term *pg.Node) bool {
+		return !slices.ContainsFunc(given, func(other *pg.Node) bool { return tree.Equal(outline(term), outline(other), sameName) })
+	})
+}
+
+// outline returns a copy of an expression without what PostgreSQL adds when it prints one.
+func outline(expr *pg.Node) *pg.Node {
+	expr = tree.Clone(expr)
+	tree.Walk(expr, func(n *pg.Node) bool {
+		for n.GetTypeCast() != nil {
+			n.Node = n.GetTypeCast().Arg.Node
+		}
+		if e := n.GetAExpr(); e != nil {
+			e.Name = e.Name[len(e.Name)-1:]
+		} else if call := n.GetFuncCall(); call != nil {
+			call.Funcname = call.Funcname[len(call.Funcname)-1:]
+		}
+		return true
+	})
+	return expr
+}
+
+// usedColumns returns the columns in expressions of an index.
+func usedColumns(expressions ...string) (names []string) {
+	for _, sql := range expressions {
+		tree.Walk(tree.Expr(sql), func(n *pg.Node) bool {
+			if ref := n.GetColumnRef(); ref != nil {
+				names = append(names, ref.Fields[0].GetString_().GetSval())
+			}
+			return true
+		})
+	}
+	return names
+}
+
+func keyColumns(k *catalog.GlobalKey) []string {
+	names := usedColumns(k.Condition())
+	for _, part := range k.Parts {
+		names = append(names, usedColumns(part.SQL)...)
+	}
+	return names
+}
+
+// prepareUpsert refuses what cannot be known of a row before it reaches a shard, and notes the columns that must be.
+func (a *analysis) prepareUpsert(q *scope.Query) error {
+	r := q.Target.Relation
+	k := a.catalog.GlobalArbiter(r, routine.ConflictOf(q.Write.GetInsertStmt()))
+	if k == nil {
+		return nil
+	}
+	refuse := func(k *catalog.GlobalKey, why string) error {
+		return sqlerr.Unsupported(catalog.ArbiterHint, "ON CONFLICT cannot use %s, which leaves out the shard key and %s", k.Name, why)
+	}
+	if r.Kind != catalog.Distributed || r.Through != nil || r.Partitioned {
+		return refuse(k, "belongs to a partition, or to a view's table")
+	}
+	for _, k := range a.arbiters(q) {
+		if !a.catalog.Locates(k) {
+			return refuse(k, "is deferrable, an exclusion constraint, or still being built")
+		}
+		for _, name := range append(keyColumns(k), r.KeyColumn().Name) {
+			c := &r.Columns[r.ColumnIndex(name)]
+			if c.Generated || a.catalog.TriggersChange(r, name) {
+				return refuse(k, "depends on "+name+", which is generated or set by a trigger")
+			}
+			a.arbitrated = append(a.arbitrated, c)
+		}
+	}
+	return nil
+}
+
+// addArbiters appends to the rows of an INSERT, which have these columns, what physical.Arbiter describes.
+func (b *builder) addArbiters(q *scope.Query, rows *pg.SelectStmt, columns []*catalog.Column) *physical.Upsert {
+	r, keys := q.Target.Relation, b.arbiters(q)
+	if keys == nil {
+		return nil
+	}
+	ofRow := func(sql string) *pg.Node {
+		expr := tree.Expr(sql)
+		tree.Walk(expr, func(n *pg.Node) bool {
+			if n.GetColumnRef() == nil {
+				return true
+			}
+			c, value := &r.Columns[r.ColumnIndex(n.GetColumnRef().Fields[0].GetString_().GetSval())], tree.Expr("NULL")
+			if i := slices.Index(columns, c); i >= 0 {
+				value = tree.Ref(inputColumn(i))
+			}
+			if value = tree.Expr("$1::"+c.TypeName, value); c.Collation != "" {
+				value = tree.Expr("$1 COLLATE "+c.Collation, value)
+			}
+			n.Node = value.Node
+			return false
+		})
+		scope.KeepBindings(b.catalog, b.path, expr)
+		return expr
+	}
+	upsert := &physical.Upsert{Skips: len(keys) < len(r.Unique) && q.Write.GetInsertStmt().OnConflictClause.Infer == nil || b.triggerSkips(r)}
+	for _, k := range keys {
+		upsert.Arbiters = append(upsert.Arbiters, physical.Arbiter{Key: k.ID, Column: 1 + len(columns) + len(rows.TargetList) - 2})
+		rows.TargetList = append(rows.TargetList, tree.Target("", ofRow("CASE WHEN "+k.Condition()+" THEN 1 END")))
+		for _, part := range k.Parts {
+			rows.TargetList = append(rows.TargetList, tree.Target("", ofRow("CASE WHEN "+k.Condition()+" THEN "+part.Spelling()+" END")))
+		}
+		for _, set := range assignments(q.Write) {
+			keeps := k.Predicate == "" && tree.Equal(set.value, tree.Expr("excluded."+sqltext.Quote(set.column)), nil)
+			upsert.Frees = upsert.Frees || !keeps && slices.Contains(keyColumns(k), set.column)
+			upsert.Moves = upsert.Moves || set.column == r.KeyColumn().Name
+		}
+	}
+	return upsert
+}
+
+// checkUpserts makes sure that no strategy has left such an INSERT to find its conflicts on whichever shard it runs.
+func (b *builder) checkUpserts(step *physical.Step, bound *scope.Statement) error {
+	deal, _ := step.Dispatch.(*physical.Deal)
+	for _, q := range bound.Queries {
+		if q.Target != nil && b.arbiters(q) != nil && (q != bound.Root || deal == nil || deal.Upsert == nil) {
+			return sqlerr.Unsupported("Run the INSERT as a statement of its own.", "here ON CONFLICT cannot use a key that leaves out the shard key")
+		}
+	}
+	return nil
+}
