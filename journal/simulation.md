@@ -41,8 +41,8 @@ Most early failures were the simulation's own:
 - It let a later step of a statement name its row, which the planner never does. If it did, that step could see a row inserted after the statement's snapshot.
 - It made an insert wait for a row that was only locked. PostgreSQL fails it at once.
 - It let a gateway reload its catalog at once while it still talked to a deposed primary, which gave a busy loop of stale schemas in 1 of 100,000 schedules.
-- It ordered a table lock's holders by their grants on different shards. If the first one's backend dies, the second gets that shard while the first still waits for another, and so seemed the earlier. The first came first on every shard, and got 40001. That broke the lock rule in 1 of 40,000 schedules. Without a lost lock, the order is the same on all shards, so comparing on each is as strict.
-- It knew the cycle through a hold, below, only if the waiter was never parked, and its blocker had not been sent its commit. Each showed once in some 50,000.
+- It ordered a table lock's holders by their grants on different shards. If the first one's backend dies, the second gets that shard while the first still waits for another, and so seemed the earlier. The first came first on every shard, and got 40001. That broke the lock rule in 1 of 40,000 schedules. The first remedy compared grants only shard by shard. Now they are compared across shards again, except for a transaction that had the lock on the other's shard earlier, and so has lost it. Code is left out, since it locks only its own shard: counting it failed 210 of 30,000 sound schedules.
+- It knew the cycle through a hold, below, only if the waiter was never parked, and its blocker had not been sent its commit. Each showed once in some 50,000. That excuse once covered every later stall of its schedule. It now needs a decided commit that has not landed, and covers one stall. It was given twice in 30,000 schedules.
 - It limited each transaction's time, and so blamed honest chains of deadlocks. It now looks for a time in which no attempt ends at all.
 
 Deferred triggers looked like a hole in the lock rule, since they take their locks after the last check. They are refused, so there is none. Whoever allows them must check again after Settle.
@@ -66,3 +66,5 @@ It does not model elections (`internal/shard/election` has its own simulation), 
 On c5ef54c, 100,000 schedules passed: 1.35 million commits, 197,000 silent retries, 41,000 snapshots moved by a shard, 97,000 faults, 22,000 commits settled after a lost answer and 91,000 lookups. `-long` also runs the schedules with a ledger that remembers only two commits, since none fills the real one.
 
 `planted_test.go` has 39 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. The last is caught at seed 12,916. Three had slipped past 50,000 when workloads were added, until decisions were sometimes delayed and some sales made to fail after their lock. Lost locks needed a fault aimed at them, a failover or a killed backend while a client thinks, after 50,000 schedules of random ones had missed them.
+
+New workloads dilute the old. Two bugs that random schedules had found slipped past 50,000 again, and for a while directed ones stood in for them. But a directed schedule finds only the bug that it was written for. So each got a workload, `fostering` and `raid`, and they are caught at seeds 4,198 and 4,159. The test now demands a random schedule for every bug that `needDirection` does not name.

@@ -28,6 +28,8 @@ type history struct {
 	counts     counts
 	// lastEnd is when an attempt last ended, or a client came.
 	lastEnd time.Duration
+	// lastHeld is when noteBlocked last gave its excuse.
+	lastHeld time.Duration
 }
 
 type transaction struct {
@@ -204,7 +206,7 @@ func (w *world) noteTold(txn *transaction, err error) {
 // noteEnded follows each attempt.
 func (w *world) noteEnded(t *try, err error) {
 	w.logf("%s ends: %v", t, err)
-	if still := w.now - w.lastEnd; w.shape.calm && still > stall && w.counts[heldInCycle] == 0 {
+	if still := w.now - w.lastEnd; w.shape.calm && still > stall && w.now-w.lastHeld > stall {
 		w.broke(promptness, "no attempt has ended for %v before %s, with nothing wrong", still, t)
 	}
 	w.lastEnd = w.now
@@ -212,11 +214,19 @@ func (w *world) noteEnded(t *try, err error) {
 
 // noteBlocked excuses the one cycle that is left to a timeout. No probe follows a wait for a
 // commit, which the holder of a lock may be in while a statement of several steps holds that commit back.
+// The excuse needs a commit that is decided and has not landed, and serves only for the stall that it ends.
 func (b *branch) noteBlocked(holder *branch) {
 	committing := slices.ContainsFunc(b.core.Ledger.Pending(), func(e *commit.Entry) bool { return e.Attempt == holder.Request.Attempt })
-	if b.Request.Flags.Has(shardwire.Holding) && !committing && b.now-b.requested > stall/2 {
+	if b.Request.Flags.Has(shardwire.Holding) && !committing && b.now-b.requested > stall/2 && b.holdsACommitBack() {
 		b.counts[heldInCycle]++
+		b.lastHeld = b.now
 	}
+}
+
+func (w *world) holdsACommitBack() bool {
+	return slices.ContainsFunc(w.primaries, func(n *node) bool {
+		return n.serving() && slices.ContainsFunc(n.core.Ledger.Pending(), func(e *commit.Entry) bool { return e.State == commit.Decided })
+	})
 }
 
 // stall is less than the timeouts that end a wait which nothing else would.

@@ -288,8 +288,10 @@ func (o *order) earlierHolders(r *result, statement *op, tries []*try) (now, lat
 			return slices.ContainsFunc(by.effective(), func(other *result) bool {
 				return slices.ContainsFunc(other.flat(), func(part *result) bool {
 					return slices.ContainsFunc(part.locks, func(g grant) bool {
-						// Grants on two shards tell nothing of the order: one may follow a lock that was lost there. But code's is spread to readers elsewhere.
-						meets := part.op.shard == r.op.shard || inCode && g.mode == accessShare
+						// A writer may get its table on one shard while a LOCK already has it on another, and waits.
+						// Code locks only its own shard's rows, and is spread to readers elsewhere.
+						everywhere := inCode && g.mode == accessShare || !inCode && own.mode >= exclusive && !r.by.hadBefore(own, part.op.shard, g)
+						meets := part.op.shard == r.op.shard || everywhere
 						return meets && part.lapses(g) == lapsed && g.moment < own.moment && g.conflicts(own.lock) && !r.by.forfeits(own, g)
 					})
 				})
@@ -309,6 +311,13 @@ func (o *order) earlierHolders(r *result, statement *op, tries []*try) (now, lat
 		}
 	}
 	return now, later
+}
+
+// hadBefore reports whether t had a lock on a shard before another was granted a conflicting one there, and so had lost it.
+func (t *try) hadBefore(own grant, shard int, other grant) bool {
+	return slices.ContainsFunc(t.effective(), func(r *result) bool {
+		return r != nil && r.op.shard == shard && slices.ContainsFunc(r.locks, func(g grant) bool { return g.lock == own.lock && g.moment < other.moment })
+	})
 }
 
 // forfeits reports whether t got a lock from a deposed primary, and another from its successor. The first cannot know of

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -147,6 +148,21 @@ var plantedBugs = []struct {
 		edit{coreDir + "epochs.go", "if e.flying == 0 || overdue {", "if overdue {"}},
 }
 
+// needDirection names the bugs for which random schedules are too rare. Those must find all the others.
+var needDirection = []string{
+	"a round counts for a request that came after it began",
+	"an answer waits only for the round of its request's arrival",
+	"an answer's round need not cover its snapshot",
+	"an answer's round need not cover the commits that it shows",
+	"an error's round need not cover the commits that it shows",
+	"a round covers ticks that were heard after it began",
+	"a failure that waits for no round gives a snapshot",
+	"a failure hides that its branch has moved the snapshot",
+	"an error that has run ahead of a lock is shown",
+	"a new primary takes it that no table was ever locked",
+	"code does not wait for commits that have no real locks",
+}
+
 // source returns the file's path, and its text with the edit.
 func (e edit) source(t *testing.T) (path, text string) {
 	path, err := filepath.Abs("../../internal/" + e.file)
@@ -180,14 +196,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if bug.source(t); testing.Short() || i >= alwaysPlanted && !*long {
 				t.Skip("it still applies, and runs with -long")
 			}
-			var output string
-			for _, tests := range []string{"TestDirectedSchedules", "TestSchedules"} {
-				output, _ = bug.simulate(t, tests, "-schedules", "50000", "-until", string(bug.caughtBy))
-				for line := range strings.Lines(output) {
-					if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
-						t.Log(strings.TrimSpace(line))
-						return
-					}
+			tests := "TestSchedules"
+			if slices.Contains(needDirection, bug.name) {
+				tests = "TestDirectedSchedules"
+			}
+			output, _ := bug.simulate(t, tests, "-schedules", "50000", "-until", string(bug.caughtBy))
+			for line := range strings.Lines(output) {
+				if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
+					t.Log(strings.TrimSpace(line))
+					return
 				}
 			}
 			t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)

@@ -18,6 +18,8 @@ type shape struct {
 	// The chances that a delay is much longer, that rows leave early, that a snapshot is left
 	// till later, that a transaction is cancelled or looked up, and that a step has a fault.
 	jitter, streaming, late, meddling, faultRate float64
+	// lapses is the chance that a transaction loses locks while its client thinks.
+	lapses float64
 	// calm has no faults, no long delays and backends to spare.
 	calm      bool
 	levels    []attempt.Level
@@ -32,7 +34,7 @@ func (w *world) chooseShape() shape {
 		wakeUp: oneOf(w, us, 50*us), thinking: oneOf(w, 10*us, 300*us, 2*ms),
 		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
-		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004),
+		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004), lapses: oneOf(w, 0.05, 0.05, 0.4),
 	}
 	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
 	if s.calm = w.chance(0.2); s.calm {
@@ -67,7 +69,7 @@ type workload func(*world) []statement
 
 var workloads = []workload{
 	transfer, transfer, audit, audit, sale, sale, storedSale, storedAudit, lockedUpdate,
-	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration, closing, closing,
+	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration, closing, closing, fostering, raid,
 }
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
@@ -201,6 +203,26 @@ func adoption(w *world) []statement {
 	look := w.do(oneOf(w, read, update), w.lastParent)
 	sibling := w.do(insert, w.newRow(notifications, w.lastParent.key)) // it begins the branch, and waits for nothing
 	return oneOf(w, []statement{child}, []statement{look, child}, []statement{other, look, child}, []statement{sibling, child})
+}
+
+// fostering is an adoption whose child's branch imports a snapshot before it comes to the parent, whose home is another shard.
+func fostering(w *world) []statement {
+	if w.lastParent.n == 0 || w.chance(0.5) {
+		w.lastParent = w.newRow(accounts, w.key())
+		return []statement{w.do(insert, w.newRow(notifications, w.lastParent.key+1)), w.do(insert, w.lastParent)}
+	}
+	key := w.lastParent.key
+	child := w.do(insert, w.newRow(tickets, key))
+	child[0].parent = w.do(read, w.lastParent)[0]
+	return []statement{w.do(read, ticketsOf(key+1)), w.do(insert, w.newRow(notifications, key)), child}
+}
+
+// raid queues for no turn, and so gets at once the rows that a transfer has lost with its backend.
+func raid(w *world) []statement {
+	if w.chance(0.5) {
+		return transfer(w)
+	}
+	return []statement{w.do(update, wholeTable(accounts))}
 }
 
 func sweep(w *world) []statement {
