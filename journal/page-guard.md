@@ -76,7 +76,7 @@ At four times the buffers, 5% is 17 µs a statement, and the guard takes 120. No
 ## What it does not see
 
 - PostgreSQL reads the page again after the guard, and another program could overwrite it in between. Closing that means writing into the backend's buffers, and the guard writes nothing.
-- A file that is missing altogether fails in `open`, which is not stopped. The client's statement is retried, but a handler for all errors [can catch that one](bugs/handler-catches-missing-file.md).
+- A file that is missing altogether fails in `open`, which is not stopped. [Another watch](missing-files.md) covers that.
 
 ## Tests
 

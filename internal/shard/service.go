@@ -22,14 +22,15 @@ type service interface {
 
 type primaryService struct {
 	*primary.Service
-	oracle    *oracle.Client
-	sequences *sequence.Service
+	oracle     *oracle.Client
+	sequences  *sequence.Service
+	keepsFiles func() bool
 }
 
 func newPrimary(n *node) service {
 	ticks := oracle.NewClient(n.Meta, n.dialer).FollowMoves(n.topology.Metas)
 	sequences := &sequence.Service{Shard: n.Shard, Topology: n.topology, Dialer: n.dialer}
-	return primaryService{oracle: ticks, sequences: sequences, Service: primary.New(primary.Config{
+	return primaryService{oracle: ticks, sequences: sequences, keepsFiles: func() bool { return n.postgres.KeepsFiles() }, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Secret: n.Secret,
 		Retention: n.Retention, MaxBackends: n.MaxBackends,
 	})}
@@ -49,6 +50,9 @@ func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 	defer ticking.Wait()
 	defer cancel()
 	ticking.Go(func() { s.oracle.Follow(ctx) })
+	// Each answer asks for the lease after it has been read, which is also the time to ask for this.
+	leased := term.Leased
+	term.Leased = func() bool { return s.keepsFiles() && leased() }
 	awaitBarrier := term.AwaitBarrier
 	term.AwaitBarrier = func() error {
 		if err := awaitBarrier(); err != nil {

@@ -238,16 +238,21 @@ func (s *Set) noteRemovals(r *wal.Record) {
 	} else if name, kept, ok := r.Truncation(); ok {
 		cut(name, kept)
 	} else if r.Commits() || r.Aborts() {
-		r.Ending(s.Version).EachDropped(func(name wal.Relation) { cut(name, 0) })
+		r.Ending(s.Version).EachDropped(func(name wal.Relation) {
+			if key, ok := keyOf(name); ok {
+				s.drop(key, r.Start)
+			}
+		})
 	} else if r.Manager == wal.DatabaseManager { // which makes or removes files without naming them
 		database := new(wal.Words(r.Data)).Next()
 		for key := range s.tables {
 			if !key.kind.isLog() && key.database == database {
-				s.cut(key, 0, r.Start)
+				s.drop(key, r.Start)
 			}
 		}
 	}
 	s.noteZeroing(r)
+	s.noteTrim(r)
 }
 
 // Foresee takes a record that is still to be noted, at a start or since a page has failed its bound. After a crash the files

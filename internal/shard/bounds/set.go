@@ -31,6 +31,8 @@ type table struct {
 	length int
 	// cut is where the relation was last made, truncated or dropped, if this Set has seen that.
 	cut wal.LSN
+	// dropped is the same, for drops only.
+	dropped wal.LSN
 }
 
 // word takes a nil table too.
@@ -69,6 +71,7 @@ type Set struct {
 	// loaded is the position of the journal that it came from. setAside has the flags for the visibility map that RollBack has taken away.
 	loaded   wal.LSN
 	setAside map[place]bound
+	trims    [len(logDirs)]trim
 	inFlight
 	changes
 }
@@ -159,6 +162,11 @@ func (s *Set) cut(key File, kept int, at wal.LSN) {
 	t := s.table(key)
 	t.cut = max(t.cut, at)
 	s.truncate(t, kept)
+}
+
+func (s *Set) drop(key File, at wal.LSN) {
+	s.cut(key, 0, at)
+	s.tables[key].dropped = max(s.tables[key].dropped, at)
 }
 
 // Files returns each relation's first file, and each log's files, of which anything is remembered.

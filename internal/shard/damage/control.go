@@ -19,7 +19,9 @@ type control struct {
 	// recovered is the minimum recovery point. A standby raises it to the end of the record that
 	// it is replaying before it writes a later page, and so before that page can be read again.
 	recovered wal.Position
-	buffer    [296]byte
+	// shutDown says that it has ended cleanly, as a primary.
+	shutDown bool
+	buffer   [296]byte
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -46,6 +48,8 @@ func (c *control) decode() (whole bool) {
 		Redo: wal.LSN(order.Uint64(file[redoAt:])), NextXid: uint32(order.Uint64(file[nextXid:])),
 		NextMultiXact: order.Uint32(file[nextMulti:]), NextMember: order.Uint32(file[nextMember:]),
 	}
+	const stateAt, shutDown = 16, 1
+	c.shutDown = order.Uint32(file[stateAt:]) == shutDown
 	c.recovered = wal.Position{Timeline: uint64(order.Uint32(file[timeline:])), LSN: wal.LSN(order.Uint64(file[recovered:]))}
 	return true
 }

@@ -58,6 +58,7 @@ func (j *journal) close() {
 func (t *Tracker) Run(ctx context.Context) {
 	t.Consistent()
 	go t.keep(ctx)
+	go t.removals.run(ctx)
 	for ok := true; ok; ok = nextPulse(ctx) {
 		_ = t.CatchUp() // it is tried again
 	}

@@ -1,6 +1,6 @@
 // Package damage finds what PostgreSQL's checksums miss in one member's files: zeroed and outdated pages, and files that were cut or lost.
 //
-// A Tracker follows the member's WAL into a bounds.Set, keeps that across restarts, and judges what PostgreSQL reads.
+// A Tracker follows the member's WAL into a bounds.Set, keeps that across restarts, and judges what PostgreSQL reads, and each file that goes.
 // A Scrub shows it the pages that nobody reads. Extents and an Inventory watch the files themselves, also those
 // that have no bounds. Each lasts for one run of PostgreSQL. Files are named from the data directory.
 //
@@ -27,6 +27,8 @@ type Server interface {
 	Connect(ctx context.Context, clients bool) (*pgconn.PgConn, error)
 	// Transactions lists a primary's, without their subtransactions, and then flushes its WAL.
 	Transactions(ctx context.Context) (_ wal.Running, flushed wal.LSN, _ error)
+	// OldestNeeded returns a transaction before which no snapshot asks for parents.
+	OldestNeeded(ctx context.Context) (xid uint32, _ error)
 
 	// History returns that of the newest timeline that has any WAL. A read of PostgreSQL's may be waiting for it.
 	History() (wal.History, error)

@@ -1,6 +1,7 @@
 package damage
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -25,6 +26,9 @@ type Options struct {
 	Guarded bool
 	// SaveBytes is how much WAL may pass between two savings.
 	SaveBytes uint64
+	// WatchesFiles asks for each file that goes to be judged. CheckUp looks for all of them, once it runs.
+	WatchesFiles bool
+	CheckUp      func(context.Context) (missing string, _ error)
 }
 
 // Tracker lasts for one run of PostgreSQL. Its methods are safe for concurrent use.
@@ -40,6 +44,8 @@ type Tracker struct {
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
 	replayed, passed atomic.Uint64
 	journal          journal
+	// removals is nil if files are not watched.
+	removals *removals
 
 	mu      sync.Mutex
 	control control
@@ -83,6 +89,9 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if t.files.Dir, err = t.data.Open("pg_wal"); err != nil {
 		return nil, err
 	}
+	if options.WatchesFiles {
+		t.removals = watchRemovals(t)
+	}
 	if options.Copied { // and so its control file does not say yet where replay begins
 		return t, t.removeSaved()
 	}
@@ -111,6 +120,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 // Close returns once the Tracker writes no more.
 func (t *Tracker) Close() {
 	t.journal.close()
+	t.removals.close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files.Close()
@@ -296,12 +306,13 @@ func (t *Tracker) Lead(history wal.History) {
 	t.mu.Unlock()
 	t.Consistent()
 	_ = t.CatchUp() // Run tries again
+	t.removals.lead()
 }
 
 // Inspect is replicate.Primary's. A Fault is for the caller's own reader to find.
 func (t *Tracker) Inspect(end, flushed wal.LSN) error {
-	if uint64(end) <= t.passed.Load() {
-		return nil
+	if err := t.removals.await(); err != nil || uint64(end) <= t.passed.Load() {
+		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -310,6 +321,9 @@ func (t *Tracker) Inspect(end, flushed wal.LSN) error {
 	}
 	return nil
 }
+
+// KeepsFiles reports that no file which PostgreSQL needs has gone before the call.
+func (t *Tracker) KeepsFiles() bool { return t.removals == nil || t.removals.look() == nil }
 
 // OpenAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
 func (t *Tracker) OpenAtCheckpoint(from, to wal.LSN) wal.Xids {

@@ -25,6 +25,9 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 	}
 	part := s.lostPart()
 	missing, err = p.check(ctx)
+	if leads := s.log.Load() != nil; missing != "" && leads && s.watchesFiles() { // it went while nothing watched
+		return missing, s.condemn("it lacks " + missing)
+	}
 	if missing = cmp.Or(part, missing); missing != "" {
 		p.log.noteDamage("it lacks " + missing)
 	}
@@ -35,6 +38,15 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 func (s *Server) FilesShrank() bool {
 	p := s.running.Load()
 	return p != nil && p.extents.Shrank()
+}
+
+// watchesFiles reports whether a primary stops for a missing file. In a shard of one there is no better copy.
+func (s *Server) watchesFiles() bool { return s.Guarded && s.Replicated }
+
+// KeepsFiles reports that a primary has had all its files so far, so that stored code has caught no error for one. It is cheap.
+func (s *Server) KeepsFiles() bool {
+	log := s.log.Load()
+	return log != nil && log.tracker.KeepsFiles()
 }
 
 var errNotRunning = errors.New("PostgreSQL is not running")

@@ -192,7 +192,7 @@ func TestFileThatReplayMadeAnewIsDamage(t *testing.T) {
 }
 
 func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
-	a, b := pair(t, options(t), options(t))
+	a, b := pair(t, unguarded(t), options(t)) // a guarded one would send no more WAL
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
 	// This session keeps the file open, and so goes on writing.
 	writer := a.session()

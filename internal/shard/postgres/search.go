@@ -85,7 +85,7 @@ func (t *search) prepare(ctx context.Context, c control) error {
 	t.tracker, err = damage.OpenTracker(t, damage.Options{
 		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem, Alone: !s.Replicated},
 		Dir:    s.data(), Copied: s.exists(labelFile), Led: s.led, Guarded: guard == GuardOn,
-		SaveBytes: uint64(s.maxWALMB()) << 20 / 8,
+		SaveBytes: uint64(s.maxWALMB()) << 20 / 8, WatchesFiles: s.watchesFiles(), CheckUp: s.checkUp,
 	})
 	return err
 }
@@ -210,6 +210,13 @@ func (t *search) Transactions(ctx context.Context) (_ wal.Running, flushed wal.L
 	}
 	flushed, err = wal.ParseLSN(position)
 	return wal.Running{Next: xids[0], Listed: xids[1:], Overflowed: true}, flushed, err
+}
+
+// OldestNeeded implements damage.Server. Its own snapshot stands for the prepared transactions.
+func (t *search) OldestNeeded(ctx context.Context) (uint32, error) {
+	text, err := t.askAside(ctx, "SELECT backend_xmin FROM pg_stat_get_activity(NULL) ORDER BY age(backend_xmin) DESC NULLS LAST LIMIT 1")
+	xid, _ := strconv.ParseUint(text, 10, 32)
+	return uint32(xid), err
 }
 
 // SecureWAL implements damage.Server.

@@ -1,0 +1,122 @@
+package damage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// notices is what the kernel has queued about the directories of relations and logs. One goroutine at a time may read it.
+type notices struct {
+	dir  Dir
+	file *os.File
+	raw  syscall.RawConn
+	// watched has the directories by their watches.
+	watched map[int32]string
+	buffer  [4096]byte
+}
+
+// anyName stands for notices that the kernel has had no room for.
+const anyName = "*"
+
+func openNotices(dir Dir) (*notices, error) {
+	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	n := &notices{dir: dir, file: os.NewFile(uintptr(fd), "inotify"), watched: map[int32]string{}}
+	if n.raw, err = n.file.SyscallConn(); err == nil {
+		err = n.watchAll(fd)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.file.Close())
+	}
+	return n, nil
+}
+
+// watchAll leaves directories that are missing already to the checkup.
+func (n *notices) watchAll(fd int) error {
+	dirs, _ := n.dir.RelationDirs()
+	for _, dir := range append(dirs, "base", commitDir, "pg_multixact", offsetsDir, membersDir, "pg_subtrans") {
+		if err := n.watch(fd, dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *notices) watch(fd int, dir string) error {
+	events := uint32(unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVE_SELF | unix.IN_ATTRIB)
+	if dir == "base" {
+		events |= unix.IN_CREATE
+	}
+	return n.dir.WithDescriptor(func(root int) error {
+		watch, err := unix.InotifyAddWatch(fd, fmt.Sprint("/proc/self/fd/", root, "/", n.dir.path(dir)), events)
+		if err == nil {
+			n.watched[int32(watch)] = dir
+		}
+		return err
+	})
+}
+
+// await returns once there is a notice. It may run beside read.
+func (n *notices) await() error {
+	return n.raw.Read(func(fd uintptr) bool {
+		size, err := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+		return size > 0 || err != nil
+	})
+}
+
+// read visits the files and directories that have gone, or that PostgreSQL may no longer open. It does not wait.
+func (n *notices) read(visit func(name string)) error {
+	return n.raw.Control(func(fd uintptr) {
+		for {
+			size, _ := unix.Read(int(fd), n.buffer[:])
+			if size <= 0 {
+				return
+			}
+			for rest := n.buffer[:size]; len(rest) > 0; {
+				order := binary.NativeEndian
+				watch, events, end := int32(order.Uint32(rest)), order.Uint32(rest[4:]), unix.SizeofInotifyEvent+order.Uint32(rest[12:])
+				n.take(int(fd), path.Join(n.watched[watch], string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"))), events, visit)
+				rest = rest[end:]
+			}
+		}
+	})
+}
+
+func (n *notices) take(fd int, name string, events uint32, visit func(string)) {
+	switch {
+	case events&unix.IN_Q_OVERFLOW != 0:
+		_ = n.watchAll(fd)
+		visit(anyName)
+	case events&unix.IN_CREATE != 0:
+		_ = n.watch(fd, name) // a new database's, which may have gone again
+	case events&unix.IN_IGNORED != 0:
+		maps.DeleteFunc(n.watched, func(_ int32, dir string) bool { return dir == name })
+	case events&unix.IN_ATTRIB != 0 && n.isOpenable(name):
+	case events&unix.IN_ISDIR == 0 || events&unix.IN_DELETE == 0: // a directory's files have gone before it
+		visit(name)
+	}
+}
+
+// isOpenable leaves a file that has gone to its own notice.
+func (n *notices) isOpenable(name string) bool {
+	const readAndWrite = 0o600
+	file, err := n.dir.Root.Stat(n.dir.path(name))
+	if err != nil {
+		return true
+	}
+	data, err := n.dir.Root.Stat(n.dir.Name)
+	return err != nil || file.Mode()&readAndWrite == readAndWrite && ownerOf(file) == ownerOf(data)
+}
+
+func ownerOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Uid }

@@ -1,0 +1,120 @@
+package damage_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+const tryCount = `CREATE FUNCTION try_count() RETURNS bigint LANGUAGE plpgsql STABLE AS
+	$$BEGIN RETURN (SELECT count(*) FROM things); EXCEPTION WHEN OTHERS THEN RETURN -1; END$$`
+
+// unopened makes a table that no backend of the victim has open, and returns its file.
+func (s *scene) unopened(rows int) string {
+	s.Run("DROP TABLE IF EXISTS things; CREATE TABLE things (k int) WITH (autovacuum_enabled = off)")
+	s.Run("INSERT INTO things SELECT generate_series(1, %d)", rows)
+	file := s.fileOf("things")
+	s.restart()
+	return file
+}
+
+func TestHandlerThatMeetsAMissingFile(t *testing.T) {
+	c := testcluster.Start(t, oneShard)
+	c.Session(t, 0).Run("CREATE TABLE things (k int); " + tryCount)
+	t.Run("stores nothing", func(t *testing.T) {
+		s := newScene(t, c)
+		s.must(os.Remove(s.unopened(2000)))
+		s.Run(storeCount)
+		s.Want("2000", "SELECT n FROM answers")
+	})
+	t.Run("shows nothing", func(t *testing.T) {
+		s := newScene(t, c)
+		file := s.unopened(2000)
+		s.must(os.Rename(file, file+".away"))
+		s.Want("2000", "SELECT try_count()")
+	})
+	t.Run("after all have restarted", func(t *testing.T) {
+		s := newScene(t, c)
+		file := s.unopened(2000)
+		s.must(c.Kill("shard-0-a", "shard-0-b", "shard-0-c"))
+		s.must(os.Remove(file))
+		for _, member := range []string{"shard-0-a", "shard-0-b", "shard-0-c"} {
+			s.must(c.Start(member))
+		}
+		s.wantStored("2000", "SELECT try_count()")
+	})
+	t.Run("of an empty table", func(t *testing.T) {
+		s := newScene(t, c)
+		s.must(os.Remove(s.unopened(0)))
+		s.wantStored("0", "SELECT try_count()")
+	})
+	t.Run("that is closed to PostgreSQL", func(t *testing.T) {
+		s := newScene(t, c)
+		s.must(os.Chmod(s.unopened(2000), 0))
+		s.wantStored("2000", "SELECT try_count()")
+	})
+}
+
+func TestHandlerThatMeetsAMissingCommitLog(t *testing.T) {
+	s := newScene(t, testcluster.Start(t, oneShard))
+	s.Run("CREATE TABLE things (k int) WITH (autovacuum_enabled = off); " + tryCount)
+	s.Want("0", "SELECT try_count()")
+	s.directly().Run("VACUUM FREEZE") // so that nothing else needs the commit log
+	s.directly().Run("INSERT INTO things SELECT generate_series(1, 2000)")
+	s.usePages(32) // a later write to its file would make that anew
+	s.directly().Run("CHECKPOINT")
+	s.must(os.Remove(s.path("pg_xact/0000")))
+	s.Want("2000", "SELECT try_count()")
+}
+
+func TestEachKindOfFileIsMissed(t *testing.T) {
+	c := testcluster.Start(t, oneShard)
+	for _, name := range []string{"_vm", "_fsm", "pg_subtrans/0000", "pg_multixact/offsets/0000", "pg_multixact"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, c)
+			s.Run("INSERT INTO answers VALUES (1)")
+			s.Run("VACUUM answers")
+			s.directly().Run("CHECKPOINT")
+			file := s.path(name)
+			if strings.HasPrefix(name, "_") {
+				file = s.fileOf("answers") + name
+			}
+			s.must(os.Rename(file, s.path("away")))
+			if s.Want("1", "SELECT n FROM answers"); !s.noticed() {
+				t.Errorf("the answer has left before the loss was noticed:\n%s", s.log())
+			}
+		})
+	}
+}
+
+func TestFilesThatPostgresRemovesAreNotMissed(t *testing.T) {
+	s := newScene(t, testcluster.Start(t, oneShard))
+	direct := s.directly()
+	s.Run("CREATE TABLE things (k int PRIMARY KEY); INSERT INTO things SELECT generate_series(1, 2000)")
+	for _, sql := range []string{"VACUUM things", "VACUUM FULL things", "VACUUM things", "TRUNCATE things", "DROP TABLE things",
+		"BEGIN; CREATE TABLE things AS SELECT generate_series(1, 9000) k; ROLLBACK"} {
+		s.Run(sql)
+	}
+	// This passes a file of the commit log, and many of the subtransactions' parents.
+	s.usePages(33)
+	direct.Run("UPDATE pg_database SET datallowconn = true")
+	testcluster.Eventually(t, "the commit log's first file to go", func() bool {
+		for _, database := range strings.Fields(direct.Run("SELECT string_agg(datname, ' ') FROM pg_database")) {
+			testcluster.Dial(t, s.cluster.SocketDSN(s.victim)+" dbname="+database).Run("VACUUM FREEZE")
+		}
+		direct.Run("CHECKPOINT")
+		_, err := os.Stat(s.path("pg_xact/0000"))
+		return err != nil
+	})
+	s.Run("INSERT INTO answers VALUES (1)")
+	s.handOver()
+	for _, n := range s.cluster.Status(t.Context()).Nodes {
+		if n.Member != nil {
+			if s.victim, s.logged = n, 0; strings.Contains(s.log(), "it lacks") {
+				t.Errorf("%s has missed a file:\n%s", n.Name, s.log())
+			}
+		}
+	}
+}
