@@ -26,6 +26,8 @@ const (
 	idlePaceInterval = 5 * time.Second
 	// slowPatience is short for long transactions, since all other clients suffer meanwhile.
 	slowPatience = 1500 * time.Millisecond
+	// drainTime is for the rows that a primary has sent to leave the network's queues.
+	drainTime = 200 * time.Millisecond
 )
 
 // watchPace runs until ctx ends.
@@ -56,7 +58,9 @@ func (n *node) watchPace(ctx context.Context) {
 			to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size
 			own, _ := slow.own.Best()
 			if theirs, ok := slow.standbys[to].Best(); ok && own.MuchSlowerThan(theirs) {
-				n.makeWay(ctx, to, own, theirs)
+				if n.staysSlow(ctx, own, theirs) {
+					n.makeWay(ctx, to, own, theirs)
+				}
 				slow = slowness{}
 			}
 		}
@@ -89,6 +93,12 @@ func (n *node) bothStandbysFollow() bool {
 func crowdsItself() bool {
 	load := cores.Latest()
 	return load.Spare < 0.2 && load.Running+load.Guests > 0.4*float64(cores.All.Count())
+}
+
+// staysSlow measures once more, with no results being streamed. Pings queue behind those, and would do so on any member.
+func (n *node) staysSlow(ctx context.Context, own, theirs placement.Pace) bool {
+	defer n.service.Hush()()
+	return alarm.Sleep(ctx, drainTime+2*own.Network) && n.pace(ctx).MuchSlowerThan(theirs)
 }
 
 func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) {

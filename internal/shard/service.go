@@ -16,6 +16,7 @@ type service interface {
 	Register(*link.Mux)
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
+	Hush() (resume func())
 	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client
 }

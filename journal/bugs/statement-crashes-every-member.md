@@ -12,6 +12,6 @@ The answer is sent when the term drops its branches, and not through the core: t
 
 Temporary files are limited to a quarter of the free space, renewed as that changes. The limit is for each process, so a parallel statement can take three quarters. A snapshot holder that finds the disk full no longer ends the term.
 
-**Left open.** The log does not name a parallel worker's leader, so a statement that loses a worker is still retried until its time is up. Five large sorts at once can still fill a disk.
+**Left open.** The log does not name a parallel worker's leader, so the node notes workers when it looks at a slow statement, every 100 ms. One that dies sooner is blamed on nobody. Five large sorts at once can still fill a disk.
 
 **Tests.** `TestStatementThatCrashesTwoPrimariesIsGivenUp` and `TestTemporaryFilesLeaveRoomOnTheDisk` in `test/failover`.

@@ -9,8 +9,8 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// sleeper waits until the primary of a term after the given one runs pg_sleep in a statement that holds mark, and returns the backend.
-func sleeper(t *testing.T, mark string, after uint64) (pid int, term uint64) {
+// sleeper waits until the primary of a term after the given one runs pg_sleep in the culprit's statement, and returns that process of the given type.
+func sleeper(t *testing.T, kind string, after uint64) (pid int, term uint64) {
 	t.Helper()
 	var direct testcluster.Session
 	testcluster.Eventually(t, "a new primary", func() bool {
@@ -20,8 +20,8 @@ func sleeper(t *testing.T, mark string, after uint64) (pid int, term uint64) {
 		}
 		return term > after
 	})
-	testcluster.Eventually(t, "the backend of "+mark, func() bool {
-		pid, _ = strconv.Atoi(direct.Run("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND strpos(query, '%s') > 0", mark))
+	testcluster.Eventually(t, "the culprit's "+kind, func() bool {
+		pid, _ = strconv.Atoi(direct.Run("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND clock_timestamp() > query_start + '0.5 s' AND strpos(query, 'culprit') > 0 AND backend_type = '%s'", kind))
 		return pid != 0
 	})
 	return pid, term
@@ -34,8 +34,9 @@ func TestStatementThatCrashesTwoPrimariesIsGivenUp(t *testing.T) {
 	admin.RunEach("CREATE TABLE heavy (n int)", "CREATE TABLE pause (seconds int)")
 	t.Cleanup(func() { admin.Run("DROP TABLE heavy, pause") })
 	for name, sql := range map[string]string{
-		"read":  "SELECT pg_sleep(60) AS culprit FROM pause",
-		"write": "INSERT INTO heavy SELECT length(pg_sleep(60)::text) AS culprit FROM pause",
+		"read":     "SELECT pg_sleep(60) AS culprit FROM pause",
+		"parallel": "SELECT pg_sleep(60) AS culprit FROM pause",
+		"write":    "INSERT INTO heavy SELECT length(pg_sleep(60)::text) AS culprit FROM pause",
 	} {
 		t.Run(name, func(t *testing.T) {
 			admin.RunEach("DELETE FROM pause", "INSERT INTO pause VALUES (3)")
@@ -43,11 +44,16 @@ func TestStatementThatCrashesTwoPrimariesIsGivenUp(t *testing.T) {
 			for _, s := range []testcluster.Session{culprit, bystander} {
 				s.Run("SET sluice.retry_timeout = '1min'")
 			}
+			kind := "client backend"
+			if name == "parallel" {
+				kind = "parallel worker"
+				culprit.Run("SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0; SET parallel_leader_participation = off")
+			}
 			guilty, innocent := culprit.Start(sql), bystander.Start("SELECT length(pg_sleep(seconds)::text) AS bystander FROM pause")
 			var term uint64
 			for range 2 {
 				var pid int
-				pid, term = sleeper(t, "culprit", term)
+				pid, term = sleeper(t, kind, term)
 				testcluster.Check(t, syscall.Kill(pid, syscall.SIGKILL))
 			}
 			_, err := guilty()

@@ -7,7 +7,7 @@ import (
 )
 
 // crashedBackend matches what the postmaster says of the first process of a crash, and of no later one.
-var crashedBackend = regexp.MustCompile(`^LOG:  (?:server process|client backend) \(PID (\d+)\) (?:was terminated by signal|exited with exit code)`)
+var crashedBackend = regexp.MustCompile(`^LOG:  (?:server process|client backend|background worker "parallel worker") \(PID (\d+)\) (?:was terminated by signal|exited with exit code)`)
 
 func (p *progress) noteCrash(text string) {
 	if match := crashedBackend.FindStringSubmatch(text); match != nil && p.firstDead == 0 {

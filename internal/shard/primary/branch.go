@@ -55,7 +55,8 @@ type job struct {
 	serial int
 	// executing is the backend while it runs statements that may be interrupted.
 	executing *pool.Backend
-	// pid is that backend's process id, until the core has heard of the Job's end.
+	// pid is that backend's process id, until the core has heard of the Job's end. Its parallel workers were last seen to be helpers.
+	helpers            []int
 	pid                int
 	interrupted, bound bool
 	// awaitsVerdict is set from Produced until Pass or Drop.

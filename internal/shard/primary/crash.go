@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,15 +20,24 @@ var errCrashed = errors.New("a backend has died, and PostgreSQL with it")
 
 // lookForCrash takes the error that has ended a backend's replies. If that backend has crashed
 // PostgreSQL, it ends the term before the core can answer the branch as it would any bystander.
-func (t *term) lookForCrash(pid int, err error) {
+func (b *branch) lookForCrash(err error) {
+	t := b.t
 	if !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, syscall.ECONNRESET) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, crashPatience)
 	defer cancel()
-	if t.FirstDead(ctx) == pid {
+	firstDead := t.FirstDead(ctx)
+	t.mu.Lock()
+	defer t.unlock()
+	if b.job.ranOn(firstDead) {
 		t.end(errCrashed)
 	}
+}
+
+// ranOn reports whether a process was at work for the Job.
+func (j *job) ranOn(pid int) bool {
+	return j.pid != 0 && (j.pid == pid || slices.Contains(j.helpers, pid))
 }
 
 // blame tells the branch's gateway that its backend was the first to die. Whether a commit has happened is not known.

@@ -23,6 +23,8 @@ type inspection struct {
 	branch *branch
 	job    int
 	pids   []int
+	// helpers are the backend's parallel workers.
+	helpers []int
 }
 
 // slow and inspect need t.mu.
@@ -76,19 +78,25 @@ type lockWait struct {
 	// Event is the kind of lock that it waits for, if it has Blockers.
 	Event    string
 	Blockers []int
+	// Leader is zero unless it is a parallel worker.
+	Leader int
 }
 
 func (t *term) askAbout(batch map[int]inspection) error {
 	// Whoever extends a table or holds a page lets go without waiting for any transaction, so such a wait is in no cycle.
 	rows, _ := t.db.Query(t.ctx, `
 		SELECT pid, backend_xmin IS NOT NULL, coalesce(wait_event, ''),
-			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END
-		FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1) OR wait_event = 'transactionid'`, slices.Collect(maps.Keys(batch)))
+			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END, coalesce(leader_pid, 0)
+		FROM pg_stat_get_activity(NULL) WHERE coalesce(leader_pid, pid) = ANY ($1) OR wait_event = 'transactionid'`, slices.Collect(maps.Keys(batch)))
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[lockWait])
 	awaitsHolder := map[int][]int{}
 	for _, w := range found {
 		if w.Event == "transactionid" {
 			awaitsHolder[w.PID] = w.Blockers
+		}
+		if seen, wanted := batch[w.Leader]; wanted {
+			seen.helpers = append(seen.helpers, w.PID)
+			batch[w.Leader] = seen
 		}
 	}
 	for _, w := range found {
@@ -116,6 +124,9 @@ func (t *term) inspected(seen *inspection) {
 	b := seen.branch
 	if b.job.serial != seen.job || b.job.executing == nil {
 		return
+	}
+	if seen.helpers != nil {
+		b.job.helpers = seen.helpers
 	}
 	for _, pid := range seen.pids {
 		if other := t.byPID[pid]; other != nil {

@@ -71,7 +71,7 @@ func (x *relay) read() {
 		m, err := x.backend.Next()
 		if err != nil {
 			if x.Result.Failure == nil {
-				x.t.lookForCrash(x.backend.PID(), err)
+				x.lookForCrash(err)
 			}
 			x.failWith(classify(err))
 			return
@@ -251,7 +251,7 @@ func (x *relay) flush() {
 	if x.Result.Outputs > 0 {
 		x.endImport(false)
 	}
-	for x.credit <= 0 && !x.job.interrupted {
+	for !x.mayStream() && !x.job.interrupted {
 		x.pause()
 	}
 	x.job.awaitsVerdict, x.job.passed = !x.job.interrupted, false

@@ -76,6 +76,7 @@ type term struct {
 	profiles  map[profileKey]*pool.Profile
 	heat      heat.Counter
 	pause     pause
+	hushed    bool
 	holders   []*holder // oldest first
 	bare      int       // statements running outside a transaction block
 }
@@ -201,7 +202,7 @@ func (t *term) dropBranches() {
 	t.workers.dismiss()
 	for t.first != nil {
 		b := t.first
-		if firstDead != 0 && b.job.pid == firstDead {
+		if b.job.ranOn(firstDead) {
 			b.blame()
 		}
 		b.interrupt()
