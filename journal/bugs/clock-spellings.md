@@ -28,6 +28,8 @@ Three other ways were thought through. Reading the column only as text loses its
 
 Each such path is evaluated twice, and a view's document is parsed twice.
 
+A look for more of this kind found `JSON_VALUE`, `JSON_QUERY` and `JSON_TABLE` on PostgreSQL 17 and 18. Their guard saw only the document, but a path also gives its `PASSING` values, and a string with which it starts. The guard now gets copies of both, and refuses as it does for the document. A `DEFAULT` that is text gets its cast spelled out, so that the shard is told the time. `TestNoPartOfAJSONPathHidesAWordOfTheClock` covers them.
+
 `10:00today` and `today10:00` were open too, since the patterns took a digit for part of the word and PostgreSQL does not. They now end a word at any other character than a letter.
 
 ## Test

@@ -188,28 +188,53 @@ func (g *Guards) Documents(fields func(function, rowType string) string) {
 			g.document(r, i+1, r.operandEnd(i+1), "timeless", fields("populate_record", ""))
 		}
 		form := RecordFunction.FindStringSubmatch(w.Text)
-		if !r.is(i+1, "(") || form == nil && !r.is(i, "json_table", "json_value", "json_query") {
+		if r.is(i+1, "(") && r.is(i, "json_table", "json_value", "json_query") && fields(w.Text, "") != "" {
+			g.jsonPaths(r, i+2)
+		}
+		if !r.is(i+1, "(") || form == nil {
 			continue
 		}
-		guard, first, rowType := "timeless", i+2, ""
-		switch {
-		case form != nil && form[2] == "populate":
+		first, rowType := i+2, ""
+		if form[2] == "populate" {
 			if first = r.find(first, ",", ")") + 1; r.is(first-3, "::") || r.is(first-3, ".") && r.is(first-5, "::") {
 				rowType = r.at(first - 2).Text
 			}
-			fallthrough
-		case form != nil:
-			guard = RecordGuard(form)
 		}
 		if r.is(first+1, "=>", ":=") {
 			first += 2
 		}
-		last := r.find(first, ",", ")") - 1
-		if form == nil {
-			last = r.find(first, ",", ")", "format") - 1
-		}
-		g.document(r, first, last, guard, fields(w.Text, rowType))
+		g.document(r, first, r.find(first, ",", ")")-1, RecordGuard(form), fields(w.Text, rowType))
 	}
+}
+
+// jsonPaths guards the document at word first of JSON_TABLE or its kin, with copies of the paths and their variables.
+func (g *Guards) jsonPaths(r flowReader, first int) {
+	comma, end := r.find(first, ",", ")"), r.find(first, ")")
+	if comma == end {
+		return
+	}
+	i := r.expressionEnd(comma+1, "as", "passing", "columns", "returning", "with", "without", "omit", "keep", "default", "null", "error", "empty")
+	paths := []string{"CAST(" + oneLine(r.text(comma+1, i)) + " AS pg_catalog.jsonpath)"}
+	if r.is(i, "as") {
+		i += 2
+	}
+	var values []string
+	for more := r.is(i, "passing"); more; more = r.is(i, ",") {
+		values = append(values, "COALESCE("+oneLine(r.text(i+1, r.expressionEnd(i+1, "format", "as")))+")")
+		i = r.find(i+1, "as") + 2
+	}
+	for ; i < end; i++ {
+		if r.is(i, "path") && strings.HasSuffix(r.at(i+1).Text, "'") {
+			paths = append(paths, oneLine(r.text(i+1, i+2))+"::pg_catalog.jsonpath")
+		}
+	}
+	last, cast := r.expressionEnd(first, "format")-1, ""
+	if last == first && strings.HasSuffix(r.at(first).Text, "'") { // a constant has no type for a polymorphic guard
+		cast = "::pg_catalog.jsonb"
+	}
+	g.insert(r.at(first).Start, "sluice.timeless_paths(")
+	g.insertFirst(r.at(last).End, fmt.Sprintf("%s, %s(%[2]s(%s), %[2]s(%[4]s))::pg_catalog.text)",
+		cast, "pg_catalog.json_build_array", strings.Join(paths, ", "), strings.Join(values, ", ")))
 }
 
 // document guards the words from first to last. A constant has no type for a polymorphic guard, and the catalog looks at it.

@@ -14,6 +14,8 @@ import (
 // TwinTable is the alias of such an XMLTABLE, and TwinColumn starts the name of each twin.
 const TwinTable, TwinColumn = "sluice_xml", "sluice_text"
 
+var xmlOptions = []string{"path", "default", "not", "null"}
+
 // xmlColumn is a column of XMLTABLE. All but its name is SQL on one line.
 type xmlColumn struct{ name, written, typeName, path string }
 
@@ -56,11 +58,11 @@ func (g *Guards) XMLTables(holdsTime func(column string) bool) {
 func (r flowReader) xmlColumns(i, end int) (columns []xmlColumn) {
 	for ; i < end; i++ {
 		c := xmlColumn{name: r.at(i).Text, written: r.text(i, i+1), path: sqltext.Literal(r.at(i).Text)}
-		next := r.optionEnd(i + 1)
+		next := r.expressionEnd(i+1, xmlOptions...)
 		c.typeName = oneLine(r.text(i+1, next))
 		for i = next; i < end && !r.is(i, ","); i = next {
 			if next = i + 1; r.is(i, "path", "default") {
-				next = r.optionEnd(i + 1)
+				next = r.expressionEnd(i+1, xmlOptions...)
 			}
 			if r.is(i, "path") {
 				c.path = oneLine(r.text(i+1, next))
@@ -71,14 +73,14 @@ func (r flowReader) xmlColumns(i, end int) (columns []xmlColumn) {
 	return columns
 }
 
-// optionEnd returns the word after the type or expression that starts at word i of a column.
-func (r flowReader) optionEnd(i int) int {
+// expressionEnd returns the comma, parenthesis or keyword that ends the type or expression at word i.
+func (r flowReader) expressionEnd(i int, keywords ...string) int {
 	for depth, start := 0, i; i < len(r.words); i++ {
 		afterOperator := !r.at(i-1).Name && strings.Trim(r.at(i-1).Text, "+-*/<>=~!@#%^&|`?:") == ""
 		switch {
 		case depth == 0 && r.is(i, ",", ")"):
 			return i
-		case depth == 0 && i > start && !afterOperator && r.is(i, "path", "default", "not", "null"):
+		case depth == 0 && i > start && !afterOperator && r.is(i, keywords...):
 			return i
 		case r.is(i, "(", "[", "case"):
 			depth++

@@ -199,6 +199,21 @@ CREATE FUNCTION sluice.fills_clock(document text, fields text[]) RETURNS boolean
 
 CREATE FUNCTION sluice.timeless_json(json, sluice.note) RETURNS json LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
 CREATE FUNCTION sluice.timeless_jsonb(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless($1, $2);
+CREATE FUNCTION sluice.paths_mention_clock(json) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN sluice.mentions_clock($1 ->> 1) OR EXISTS (
+    SELECT FROM json_array_elements_text($1 -> 0) AS path WHERE path ~ '^(strict )?\(*"' AND sluice.mentions_clock(path));
+
+-- timeless for JSON_VALUE and its kin. The note has two arrays of JSON: the paths, and the values of their variables.
+-- A path can give one of its own strings only by starting with it.
+CREATE FUNCTION sluice.timeless_paths(anyelement, sluice.note) RETURNS anyelement LANGUAGE plpgsql STRICT STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF $2::pg_catalog.text COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) 'now|tod|tom|yes|\\' AND sluice.paths_mention_clock($2::pg_catalog.text::pg_catalog.json) THEN
+    PERFORM sluice.refuse_own_clock();
+  END IF;
+  RETURN sluice.timeless($1, '{**}');
+END $$;
+CREATE FUNCTION sluice.timeless_jsonb_paths(jsonb, sluice.note) RETURNS jsonb LANGUAGE sql STABLE PARALLEL SAFE RETURN sluice.timeless_paths($1, $2);
+
 -- Lets a document pass unless a stored XMLTABLE would take a time from the clock, which only its own paths can tell.
 -- The note has two arrays of JSON: the rows' path with each namespace's name and URI, and the paths of the times.
 CREATE FUNCTION sluice.timeless_xml(xml, sluice.note) RETURNS xml LANGUAGE plpgsql STRICT STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
@@ -269,10 +284,16 @@ CREATE FUNCTION sluice.xml_paths_node(node text) RETURNS text LANGUAGE sql STABL
       WHERE sluice.times_in(type::oid) IS NOT NULL) AS t (times)
     WHERE times IS NOT NULL);
 
+-- The same for timeless_paths and the node of JSON_VALUE or its kin. A list of JSON may not be empty here.
+CREATE FUNCTION sluice.json_paths_node(node text) RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT sluice.call_node(list, 'sluice.note'::regtype, sluice.call_node(list, NULL, VARIADIC sluice.node_field(node, 'path_spec')),
+      sluice.call_node(list, NULL, VARIADIC array_replace(sluice.node_field(node, 'passing_values'), '<>', sluice.note_node(''))))
+    FROM CAST('json_build_array("any")'::regprocedure AS oid) AS list);
+
 CREATE FUNCTION sluice.guards_pattern() RETURNS text LANGUAGE sql STABLE
   RETURN format('\{FUNCEXPR :funcid (?:%s) [^{]*', array_to_string(
     '{"sluice.timeless(anyelement, sluice.note)", "sluice.timeless_json(json, sluice.note)", "sluice.timeless_jsonb(jsonb, sluice.note)",
-    "sluice.timeless_xml(xml, sluice.note)", "sluice.timely_text(anyelement, sluice.note)"}'::regprocedure[]::oid[], '|'));
+    "sluice.timeless_jsonb_paths(jsonb, sluice.note)", "sluice.timeless_xml(xml, sluice.note)", "sluice.timely_text(anyelement, sluice.note)"}'::regprocedure[]::oid[], '|'));
 
 CREATE FUNCTION sluice.without_guards(tree text) RETURNS text LANGUAGE plpgsql STRICT STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -333,9 +354,9 @@ BEGIN
         place := place + length(sluice.node_at(node, place)) + 1;
       END IF;
     ELSIF node ^@ '{JSONEXPR' THEN
-      guard := 'sluice.timeless_jsonb';
+      guard := 'sluice.timeless_jsonb_paths';
       place := regexp_instr(node, ':formatted_expr ', 1, 1, 1);
-      SELECT sluice.note_node('{**}') INTO note FROM regexp_matches(node, ':typid (\d+)', 'g') AS m WHERE sluice.times_in(m[1]::oid) IS NOT NULL;
+      SELECT sluice.json_paths_node(node) INTO note FROM regexp_matches(node, ':typid (\d+)', 'g') AS m WHERE sluice.times_in(m[1]::oid) IS NOT NULL;
     ELSIF node ^@ '{TABLEFUNC' AND NOT node ^@ '{TABLEFUNC :functype 1' THEN -- each column of JSON_TABLE is a JSONEXPR
       guard := 'sluice.timeless_xml';
       place := strpos(node, ':docexpr ' || (sluice.node_field(node, 'docexpr'))[1]) + length(':docexpr ');

@@ -154,27 +154,6 @@ func (a *analysis) guardCall(call *pg.Node, fields []string) bool {
 	return guardDocument(document, routine.RecordGuard(form), fields)
 }
 
-// guardJSONPath covers JSON_TABLE and JSON_VALUE, whose paths may lead to any value.
-func (a *analysis) guardJSONPath(n *pg.Node) bool {
-	var document **pg.Node
-	switch {
-	case n.GetJsonTable() != nil:
-		document = &n.GetJsonTable().ContextItem.RawExpr
-	case n.GetJsonFuncExpr() != nil:
-		document = &n.GetJsonFuncExpr().ContextItem.RawExpr
-	default:
-		return false
-	}
-	readsTime := tree.Any(n, func(column *pg.Node) bool {
-		types := []*pg.TypeName{column.GetJsonTableColumn().GetTypeName(), column.GetJsonFuncExpr().GetOutput().GetTypeName()}
-		return slices.ContainsFunc(types, func(t *pg.TypeName) bool { return t != nil && a.timeFields("", t) != nil })
-	})
-	if readsTime && ((*document).GetAConst() != nil || (*document).GetParamRef() != nil) { // which may have no type yet
-		*document = tree.Cast(*document, "pg_catalog", "jsonb")
-	}
-	return readsTime && guardDocument(document, "timeless", []string{catalog.AnyValue})
-}
-
 func (s source) timeFields(name string, t *pg.TypeName) []string {
 	return s.catalog.TimeFields(name, s.typeNamed(tree.Name(t.Names)))
 }
