@@ -76,4 +76,23 @@ The main job at 4,000 statements a second on four shards, three alternating roun
 
 Always planning costs the shards 14%, though only one session in five sends literals. The middle way is within the noise. A run of over 2 ms buys one fresh plan for each 20 µs that it took, so time lost to bad plans stays a fraction of time spent planning. It counts the backend's processor time: on the clock, overload would make every statement look slow, and add planning just then.
 
-Only a look-up by a unique key is exempt. A shard key can be as skewed as any column. The price of measuring is that a statement which has been quick so far can get one bad run.
+A shard key can be as skewed as any column. The price of measuring is that a statement which has been quick so far can get one bad run.
+
+That guard had four holes, three of them found by repeating other projects' reports.
+
+| Hole | Now |
+| --- | --- |
+| It covered only constants that the gateway took out, and only a statement's first batch. An unnamed statement's rare value took 116 ms in place of 0.9, for good. | It covers every step of whatever the client has not prepared under a name. |
+| A look-up by a unique key was exempt, though a plan made for a nearly empty table scans it until the next `ANALYZE`. | One run in 16 is timed, since timing is a system call. |
+| A plan for all values locks every partition, so 19 of 30 reads of June waited for `CLUSTER` of January. No timing can help, as the first wait is the harm. | An unprepared statement that reaches a partitioned table is parsed and planned each time, as on PostgreSQL. A plain `INSERT` keeps its plan, which locks only the parent. Setting `plan_cache_mode` around it would save the parsing, but also changes the plans of the functions that it calls. |
+| The cache was bounded by text, and 300 reports on 100 partitions left 458 MiB in a shard's backends. | See below. |
+
+## The memory of kept plans
+
+| Option | Judgement |
+| --- | --- |
+| Estimate from the number of partitions | Views, joins and policies multiply it in ways that only the planner knows. |
+| Watch the process's resident size | It does not fall when plans are freed, so the limit either climbs or fires for ever. |
+| Ask `pg_backend_memory_contexts` | Exact, but it walks every context. Chosen, after each eight new plans, and only if the process is larger than the limit. |
+
+PostgreSQL makes a kept plan at a statement's first or sixth run, so the node knows when there may be new ones. Stored code's plans have the same names and survive `DEALLOCATE ALL`, so what is left after that is not counted. The check runs between transactions. Within one, the 512 statements are the only bound.

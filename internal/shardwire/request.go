@@ -260,8 +260,8 @@ const (
 	CopiesIn
 	// Moves marks a DELETE whose rows will be inserted again under other keys.
 	Moves
-	// Literal says that the parameters were constants in the client's text, for which PostgreSQL would plan each time.
-	Literal
+	// Unprepared says that the client sent it as text or as the unnamed statement, which PostgreSQL would plan each time.
+	Unprepared
 )
 
 // Changes reports whether s may leave anything in its transaction.

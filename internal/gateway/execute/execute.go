@@ -122,8 +122,8 @@ type Statement struct {
 	ParamTypes []uint32
 	// Bind is the body of a Bind message after its two names. Empty means no parameters and text results.
 	Bind []byte
-	// Literal says that the parameters were constants in the client's text.
-	Literal bool
+	// Unprepared says that the client sent it as text or as the unnamed statement.
+	Unprepared bool
 	// RowDescription starts the result with one, if it has rows, as the simple protocol does.
 	RowDescription bool
 	// Pauses says that the result may stay open while other statements run, as a cursor's does.

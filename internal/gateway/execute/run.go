@@ -45,6 +45,8 @@ type Run struct {
 	keyWrites *keyWrites
 	// times is set once a statement of the batch may ask a shard for the time.
 	times shardwire.Times
+	// planning is among the options of each part of the query that was added last.
+	planning shardwire.Options
 	// later is for txn.Batch.Later.
 	later []txn.Statement
 	jobs  []job
@@ -220,11 +222,6 @@ func (r *Run) nextBatch() error {
 			r.parts, r.jobs = r.parts[:j.from], slices.Delete(r.jobs, n, n+1)
 			break
 		}
-		for i := j.from; i < len(r.parts) && j.statement.Literal; i++ {
-			if !r.parts[i].Access.Pointed { // a look-up by a unique key has one plan for all values
-				r.parts[i].Options |= shardwire.Literal
-			}
-		}
 		r.unsent++
 		pauses, continues = j.statement.Pauses && r.keyWrites == nil, j.continues
 	}
@@ -255,6 +252,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	if s.Plan.AsksTime() {
 		r.times = r.env.Times(r.times.Session != "" || s.Plan.AsksSession())
 	}
+	r.planning = 0
 	var query *plan.Query
 	switch statement := s.Plan.Statement.(type) {
 	case *plan.Query:
@@ -281,6 +279,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	if err := r.checkUnchanged(query.Reached...); err != nil {
 		return false, err
 	}
+	r.planning = r.planningOf(s, query)
 	return r.addQuery(j, s.Plan, query, first)
 }
 

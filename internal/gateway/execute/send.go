@@ -72,6 +72,7 @@ func (r *Run) record(q *plan.Query) {
 // address fits a part of q to its shard. It reports whether that changed the text. COPY FROM has no q.
 func (r *Run) address(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	s.Shard, s.Access, s.ParamTypes = t.shard, t.accessFor(s.Access), typesOn(r.env.Catalog, t.shard, s.ParamTypes)
+	s.Options |= r.planning
 	return r.sift(q, s, t)
 }
 

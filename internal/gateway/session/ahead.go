@@ -154,5 +154,5 @@ func (s *session) peekRead(input []byte, unnamed **statement) (read execute.Stat
 	}
 	portal, limit, err := frontend.DecodeExecute(take('E'))
 	ok = err == nil && len(portal) == 0 && limit == 0 && take('S') != nil
-	return execute.Statement{Plan: st.plan, ParamTypes: st.types, Bind: arguments}, input, ok
+	return execute.Statement{Plan: st.plan, ParamTypes: st.types, Bind: arguments, Unprepared: !st.named}, input, ok
 }

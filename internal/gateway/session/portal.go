@@ -71,7 +71,7 @@ func (p *portal) layout() layout { return layout{p.statement, p.formats} }
 func (p *portal) busy() bool { return p.rows.run != nil }
 
 func (p *portal) work(describe bool) execute.Statement {
-	return execute.Statement{Plan: p.statement.plan, ParamTypes: p.statement.types, Bind: p.bind, RowDescription: describe, Literal: p.statement.shape != nil}
+	return execute.Statement{Plan: p.statement.plan, ParamTypes: p.statement.types, Bind: p.bind, RowDescription: describe, Unprepared: !p.statement.named}
 }
 
 func (s *session) portal(name []byte) *portal {

@@ -47,6 +47,8 @@ type statement struct {
 	// hasMoney says that one is an amount of money, which has no such form. It is known once they are respelled.
 	hasMoney bool
 
+	// named says that the client has prepared it to run many times, and so accepts a plan for all values.
+	named bool
 	// made is when a named statement was, and source is the PREPARE that made it, if one did.
 	made   time.Time
 	source string
@@ -122,7 +124,7 @@ func (s *session) addStatement(name string, st *statement) error {
 		e.Hint = "Close or DEALLOCATE those that are no longer needed."
 		return e
 	}
-	st.made = s.work.arrived
+	st.named, st.made = name != "", s.work.arrived
 	s.setStatement(name, st)
 	s.work.noteParsed(st)
 	return nil

@@ -26,6 +26,9 @@ type loan struct {
 // and readies it for statements planned for that schema version.
 func (b *Backend) Adopt(d Demand) error {
 	b.loan = loan{Demand: d, current: d.Profile}
+	if err := b.limitPlans(); err != nil {
+		return err
+	}
 	if b.lasting.naming != d.Profile.naming && !d.Fresh {
 		b.learnDeclarations(d.Schema)
 	}

@@ -29,6 +29,7 @@ type statements struct {
 	suspect bool
 	// parsing lists the Parse messages not yet answered.
 	parsing []parse
+	weight  weight
 }
 
 // cache maps SQL text to its prepared forms, one for each list of parameter types.
@@ -37,6 +38,7 @@ type cache map[string][]prepared
 type prepared struct {
 	name  string
 	types []uint32
+	runs  int
 }
 
 type parse struct {
@@ -44,7 +46,9 @@ type parse struct {
 	sql   string
 }
 
-func (s *statements) reset() { *s = statements{own: cache{}, users: map[string]cache{}} }
+func (s *statements) reset() {
+	*s = statements{own: cache{}, users: map[string]cache{}, schema: s.schema, weight: weight{lasting: s.weight.lasting}}
+}
 
 func (s *statements) full() bool { return s.count >= maxStatements || s.bytes >= maxStatementBytes }
 
@@ -60,16 +64,19 @@ func (s *statements) synced() {
 
 // queueParse returns the name under which sql is prepared, queueing a Parse if needed.
 func (b *Backend) queueParse(c cache, sql string, types []uint32) string {
-	for _, p := range c[sql] {
-		if slices.Equal(p.types, types) {
+	s, name, forms := &b.statements, "", c[sql]
+	for i := range forms {
+		if p := &forms[i]; slices.Equal(p.types, types) {
+			p.runs++
+			s.weight.noteRun(p.runs)
 			return p.name
 		}
 	}
-	s, name := &b.statements, ""
 	if c != nil && !s.full() && !readsClock(sql) {
 		// The caller's text may point into a much larger request.
 		name, sql = rand.Text(), strings.Clone(sql)
-		c[sql] = append(c[sql], prepared{name, slices.Clone(types)})
+		c[sql] = append(c[sql], prepared{name, slices.Clone(types), 1})
+		s.weight.noteRun(1)
 		s.count, s.bytes = s.count+1, s.bytes+len(sql)
 		s.parsing = append(s.parsing, parse{c, sql})
 	} else {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PostgreSQL plans a statement with literals for its values. Sluice makes parameters of them, so that a kept
+// PostgreSQL plans a statement that is not prepared for its own values. Sluice prepares it all the same, so that a kept
 // plan can serve, which is far cheaper for a quick statement and can be ruinous for another. So kept plans
 // serve only statements that stay quick: a slow run has the next ones planned afresh, the more the slower it was.
 // See journal/profiles.md.
@@ -20,6 +21,8 @@ const (
 	// replanPer is the slow time that buys one fresh plan, of at most maxReplans.
 	replanPer  = 20 * time.Microsecond
 	maxReplans = 100_000
+	// A look-up by a unique key has one plan for all values, which only goes bad as its table grows. One in pointedSample is timed.
+	pointedSample = 16
 	// maxCostly bounds the statements remembered. Longer texts than maxCostlyText are always planned afresh.
 	maxCostly     = 4096
 	maxCostlyText = 16 << 10
@@ -59,7 +62,7 @@ func (c *costly) earn(sql string, took time.Duration) {
 	*left = min(*left+int(took/replanPer), maxReplans)
 }
 
-// literals are the statements with literals in the pipeline under way.
+// literals are the unprepared statements in the pipeline under way.
 type literals struct {
 	sql []string
 	// bound counts all the users' statements in the pipeline.
@@ -68,8 +71,8 @@ type literals struct {
 	used  time.Duration // the backend's processor time then
 }
 
-// QueueLiteral is QueueBind for a statement whose parameters were constants in the client's text.
-func (b *Backend) QueueLiteral(sql string, types []uint32, bind []byte, schema uint64) {
+// QueueUnprepared is QueueBind for a statement that the client has not prepared. Pointed says that it names one row by a unique key.
+func (b *Backend) QueueUnprepared(sql string, types []uint32, bind []byte, schema uint64, pointed bool) {
 	if schema != 0 && b.server.costly.spend(sql) {
 		schema = 0
 	}
@@ -77,6 +80,9 @@ func (b *Backend) QueueLiteral(sql string, types []uint32, bind []byte, schema u
 	b.QueueBind(sql, types, bind, schema)
 	if b.statements.count != prepared || len(sql) > maxCostlyText {
 		return // a first run is slow for reading the catalogs
+	}
+	if pointed && rand.IntN(pointedSample) != 0 {
+		return
 	}
 	l := &b.literals
 	if len(l.sql) == 0 {
