@@ -209,6 +209,9 @@ func TestCopyInput(t *testing.T) {
 			loaded++
 		} else if failed++; got.err != nil && got.err.Message == want.err.Message && lineNumber.FindString(got.err.Where) == lineNumber.FindString(want.err.Where) {
 			sameError++
+			if got.err.Where != want.err.Where && !strings.Contains(sql, "ENCODING") {
+				t.Errorf("Sluice: %q\nPostgreSQL: %q", got.err.Where, want.err.Where)
+			}
 		} else if got.err != nil && !blamesTheInput(got.err, want.err, input) {
 			t.Errorf("Sluice: %v\nPostgreSQL: %v", got, want)
 		}
@@ -266,12 +269,46 @@ func TestLargeCopy(t *testing.T) {
 		for _, bad := range []int{0, 1, 77_777, rows} {
 			sql, data := "COPY t "+list+" FROM STDIN (FORMAT csv, HEADER)", input(keyed, bad)
 			got, want := p.copyIn(p.sluice, sql, data, 1<<16), p.copyIn(p.plain, sql, data, 1<<16)
-			if !got.equals(want) || want.err != nil && lineNumber.FindString(got.err.Where) != lineNumber.FindString(want.err.Where) {
+			if !got.equals(want) || want.err != nil && got.err.Where != want.err.Where {
 				t.Errorf("%s with bad row %d\nSluice: %v\nPostgreSQL: %v", sql, bad, got, want)
 			}
 			p.agree(statement{sql: "SELECT count(*), sum(k * n), sum(length(v)) FROM t"})
 			p.agree(statement{sql: "SELECT * FROM t WHERE k IN (1, 50001, -120000, -5)"})
 			p.both("TRUNCATE t")
+		}
+	}
+}
+
+func TestCopyErrorsSpeakOfTheClientsFile(t *testing.T) {
+	p := connect(t, sluiceDSN(), reference.DSN(t), "copy_errors")
+	for table, place := range map[string]string{
+		"spread": "create_distributed_table('spread', 'k')", "keyed": "create_distributed_table('keyed', 'id')",
+		"staged": "create_distributed_table('staged', 'k')", "copies": "create_reference_table('copies')", "plain": "1",
+	} {
+		p.both("CREATE TABLE " + table + " (id serial, note text DEFAULT repeat('a,\"', 50), k int CHECK (k > 0), v text)")
+		if table == "staged" {
+			p.both("CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'")
+			p.both("CREATE TRIGGER idle AFTER INSERT ON staged FOR EACH ROW EXECUTE FUNCTION idle()")
+		}
+		p.must(p.sluice, "SELECT "+place)
+		for _, c := range []struct{ client, options, input string }{
+			{"UTF8", "FORMAT csv, HEADER match", "k,V\r\n1,a\r\n"},
+			{"UTF8", "FORMAT csv, HEADER match", "k,v,w\n"},
+			{"UTF8", "FORMAT csv, HEADER match", ""},
+			{"UTF8", "FORMAT csv", "1,a\n2,\"b\nc\"\n3\n"},
+			{"UTF8", "FORMAT csv", "1,a\n\n"},
+			{"UTF8", "FORMAT text", "1\ta\n0\t" + strings.Repeat("x", 97) + "\n"},
+			{"UTF8", "FORMAT text", "1\ta\n0\tx" + strings.Repeat("é", 60) + "\n"},
+			{"UTF8", "FORMAT binary", "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\xff\xff\xff\xff\xff\xff"},
+			{"WIN1252", "FORMAT csv", strings.Repeat("1,\xe9\n2,b\n", 50) + "3,\"\xc3\n\x81\"\n4,\x8d\n"},
+			{"WIN1252", "FORMAT csv", "1,a\n\x81,b\n"},
+		} {
+			p.both("SET client_encoding = " + c.client)
+			sql := "COPY " + table + " (k, v) FROM STDIN (" + c.options + ")"
+			got, want := p.copyIn(p.sluice, sql, []byte(c.input), 64).err, p.copyIn(p.plain, sql, []byte(c.input), 64).err
+			if got == nil || want == nil || got.Error() != want.Error() || got.Where != want.Where {
+				t.Errorf("%s with %q\nSluice: %#v\nPostgreSQL: %#v", sql, c.input, got, want)
+			}
 		}
 	}
 }

@@ -125,11 +125,13 @@ func (r *Router) sendHeld(held *heldRows, computed answers) error {
 	var rekeyed, widened []byte
 	for _, h := range rows {
 		out := data[:h.size]
+		original := r.originalOf(out, h.row, false)
 		data = data[h.size:]
 		if h.need == needsKey || h.need == needsDefaults && !h.filled {
 			c := computed[h.need][0]
 			computed[h.need], h.hash = computed[h.need][1:], c.Hash
 			if len(c.Values) > 0 {
+				original = r.originalOf(out, h.row, true)
 				rekeyed = r.replaceKey(rekeyed[:0], out, h.key, c.Values[0])
 				out = rekeyed
 			}
@@ -143,7 +145,7 @@ func (r *Router) sendHeld(held *heldRows, computed answers) error {
 			widened = r.prepend(widened[:0], out, c.Values)
 			out = widened
 		}
-		if err := r.send(h.hash, out, h.row, h.line); err != nil {
+		if err := r.send(h.hash, out, original, h.row, h.line); err != nil {
 			return err
 		}
 	}

@@ -17,9 +17,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -106,6 +104,10 @@ type Router struct {
 	// widened is the last row with the FixedValues before it, and records are rows on their way to the Stage.
 	widened, records []byte
 
+	// originals are for errors. rekeyed says that some row has been given another key.
+	originals originals
+	rekeyed   bool
+
 	lanes []lane
 	// drawing, unless nil, is the lane whose rows draw in this round.
 	drawing *lane
@@ -165,6 +167,11 @@ func (r *Router) Write(data []byte) error {
 func (r *Router) Close() error {
 	if _, err := r.scan(r.partial, true); err != nil {
 		return err
+	}
+	if r.wantsHeader && r.config.Format.Kind != Binary { // PostgreSQL takes empty input for an empty header
+		if err := r.takeHeader(nil, row{}); err != nil {
+			return err
+		}
 	}
 	return r.finish()
 }
@@ -227,6 +234,7 @@ func (r *Router) takeHeader(data []byte, found row) error {
 	if r.config.Format.Kind != Binary {
 		r.headerLines = found.lines(undecided)
 		r.line = int64(r.headerLines)
+		r.originals.add(r.line, headOf(data, found))
 		for _, name := range slices.Concat(r.config.Fixed, r.config.Filled) {
 			if err := r.checkWritable([]byte(name)); err != nil {
 				return err
@@ -274,7 +282,7 @@ func (r *Router) route(data []byte, found row) error {
 		return r.hold(data, heldRow{row: found, need: needsDefaults, filled: true})
 	}
 	if r.config.KeyField < 0 {
-		return r.send(shardkey.NullHash, data, found, r.line)
+		return r.send(shardkey.NullHash, data, r.originalOf(data, found, false), found, r.line)
 	}
 	key, ok := r.fields.read(data[:found.body], r.config.KeyField)
 	hash, need := shardkey.NullHash, needsNothing
@@ -296,7 +304,7 @@ func (r *Router) route(data []byte, found row) error {
 	if need != needsNothing || filled || len(r.held.rows) > 0 {
 		return r.hold(data, heldRow{row: found, need: need, hash: hash, key: key, filled: filled})
 	}
-	return r.send(hash, data, found, r.line)
+	return r.send(hash, data, r.originalOf(data, found, false), found, r.line)
 }
 
 func (r *Router) start(l *lane) {
@@ -306,10 +314,13 @@ func (r *Router) start(l *lane) {
 	}
 }
 
-// send gives a row, which ends on this line of the input, to the shard of its hash.
-func (r *Router) send(hash uint64, data []byte, found row, line int64) error {
+// send gives a row, which ends on this line of the input, to the shard of its hash. Original is from originalOf.
+func (r *Router) send(hash uint64, data, original []byte, found row, line int64) error {
 	if r.config.Stage != nil {
-		return r.stage(hash, data, found, line)
+		return r.stage(hash, data, original, found, line)
+	}
+	if original != nil {
+		r.originals.add(line, original)
 	}
 	if r.config.Fixed != nil {
 		r.widened = r.prepend(r.widened[:0], data, r.config.FixedValues)
@@ -395,20 +406,4 @@ func (r *Router) endRound() error {
 	}
 	r.open, r.drawing = false, nil
 	return r.target.Close()
-}
-
-var contextLine = regexp.MustCompile(`(?m)^COPY .*?, line (\d+)`)
-
-// Locate changes the line number in a shard's error to the input's.
-func (r *Router) Locate(shard int, e *sqlerr.Error) {
-	at := contextLine.FindStringSubmatchIndex(e.Where)
-	if at == nil {
-		return
-	}
-	local, _ := strconv.ParseInt(e.Where[at[2]:at[3]], 10, 64)
-	number := "unknown"
-	if line, ok := r.lanes[shard].lines.find(local); ok {
-		number = strconv.FormatInt(line, 10)
-	}
-	e.Where = e.Where[:at[2]] + number + e.Where[at[3]:]
 }

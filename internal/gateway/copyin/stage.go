@@ -16,15 +16,18 @@ type Stage interface {
 }
 
 // stage is send for later.
-func (r *Router) stage(hash uint64, data []byte, found row, line int64) error {
-	var draws uint64
+func (r *Router) stage(hash uint64, data, original []byte, found row, line int64) error {
+	var draws, changed uint64
+	if original != nil {
+		changed = 1
+	}
 	if found.draws {
 		draws = 1
 	}
-	for _, n := range [...]uint64{hash, uint64(line), uint64(found.newlines), uint64(found.returns), draws, uint64(len(data))} {
+	for _, n := range [...]uint64{hash, uint64(line), uint64(found.newlines), uint64(found.returns), draws, changed, uint64(len(original)), uint64(len(data))} {
 		r.records = binary.AppendUvarint(r.records, n)
 	}
-	if r.records = append(r.records, data...); len(r.records) < chunkSize {
+	if r.records = append(append(r.records, original...), data...); len(r.records) < chunkSize {
 		return nil
 	}
 	records := r.records
@@ -45,17 +48,21 @@ func (r *Router) unstage() (err error) {
 	records := bufio.NewReaderSize(drain{stage}, chunkSize)
 	var data []byte
 	for stage.Len() > 0 || records.Buffered() > 0 {
-		var hash, line, newlines, returns, draws, size uint64
-		for _, n := range [...]*uint64{&hash, &line, &newlines, &returns, &draws, &size} {
+		var hash, line, newlines, returns, draws, changed, head, size uint64
+		for _, n := range [...]*uint64{&hash, &line, &newlines, &returns, &draws, &changed, &head, &size} {
 			if *n, err = binary.ReadUvarint(records); err != nil {
 				return err
 			}
 		}
-		data = slices.Grow(data[:0], int(size))[:size]
+		data = slices.Grow(data[:0], int(head+size))[:head+size]
 		if _, err := io.ReadFull(records, data); err != nil {
 			return err
 		}
-		if err := r.send(hash, data, row{newlines: int(newlines), returns: int(returns), draws: draws != 0}, int64(line)); err != nil {
+		var original []byte
+		if changed != 0 {
+			original = data[:head]
+		}
+		if err := r.send(hash, data[head:], original, row{newlines: int(newlines), returns: int(returns), draws: draws != 0}, int64(line)); err != nil {
 			return err
 		}
 	}

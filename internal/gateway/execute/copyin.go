@@ -264,6 +264,9 @@ func (c *copyIn) pump(write func([]byte) error, end func() error) error {
 		if errors.Is(err, io.EOF) {
 			return end()
 		}
+		if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Code == codeUntranslatable {
+			return locateUntranslatable(e, data, write, end)
+		}
 		if err == nil && len(data) > 0 {
 			err = write(data)
 		}
@@ -343,7 +346,7 @@ func (c *copyIn) Close() error {
 	return r.endBatch()
 }
 
-// locate puts the input's line number into a shard's error.
+// locate has a shard's error speak of the client's input.
 func (c *copyIn) locate(err error) error {
 	if shard, ok := txn.FailedShard(err); ok && c.router != nil {
 		if c.copies {
