@@ -162,10 +162,6 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.sharedBuffers(layout), MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 		Guarded: !n.Unguarded, CatchesUp: n.catchesUp,
-		Doubt: func() {
-			n.handle(election.Doubt{})
-			slog.Warn("this member does not count until it has caught up: it may have acknowledged more than it has replayed")
-		},
 	})
 	if err != nil {
 		return err
@@ -188,7 +184,9 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 		}
 	}()
 	ctx = attempt
-	id, record, err := n.enrol(ctx, home, layout.Replicas)
+	memory := n.recallFloor(server.Floor(), origin, layout.Replicas)
+	defer memory.close()
+	id, record, err := n.enrol(ctx, home, layout.Replicas, memory.begin)
 	if err == nil && origin.Stage == topology.Copying {
 		record, err = n.trailParent(ctx, server, origin, id.Index)
 	}
@@ -199,7 +197,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 
 	n.mu.Lock()
 	n.postgres, n.id, n.size = server, id, layout.Replicas
-	n.member = election.New((*env)(n), id, n.size, record, alarm.Now())
+	n.member = election.New((*env)(n), id, n.size, record, server.Floor(), alarm.Now())
 	n.timer, n.setbacks = timer, home.Setbacks
 	n.mu.Unlock()
 	go func() {

@@ -42,8 +42,8 @@ func (n *node) update(ctx context.Context, shard topology.Shard, change func(*to
 	}
 }
 
-// enrol gives this node the member's next incarnation, and waits until the shard has all its members.
-func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, election.Record, error) {
+// enrol gives this node the member's next incarnation, tells began of it, and waits until the shard has all its members.
+func (n *node) enrol(ctx context.Context, home *home, size int, began func(incarnation uint64)) (election.ID, election.Record, error) {
 	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone}
 	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
 	led := false
@@ -73,6 +73,7 @@ func (n *node) enrol(ctx context.Context, home *home, size int) (election.ID, el
 	if err != nil {
 		return election.ID{}, election.Record{}, err
 	}
+	began(self.Incarnation)
 	home.Incarnation = self.Incarnation
 	if self.Incarnation > 1 {
 		home.Setbacks.Add(time.Now(), placement.AfterOutage)

@@ -35,7 +35,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
-	asking.Go(func() { n.witnessFlushes(ctx, task.Leader, slot) })
+	asking.Go(func() { n.witnessFlushes(ctx, task, slot) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -40,18 +41,20 @@ func decodeFlush(kind link.Kind, payload []byte) (wal.LSN, bool) {
 
 // witness is the standby's side of one stream.
 type witness struct {
-	postgres *postgres.Server
-	broken   context.CancelFunc
-	mu       sync.Mutex
+	gate   *floor.Gate
+	broken context.CancelFunc
+	mu     sync.Mutex
 	// stream is nil once nothing more may be answered.
 	stream *link.Stream
 }
 
 // witnessFlushes runs until ctx ends. It answers nothing after it has returned, so the next Fence knows all that counts.
-func (n *node) witnessFlushes(ctx context.Context, leader election.ID, slot postgres.Slot) {
+func (n *node) witnessFlushes(ctx context.Context, task election.Task, slot postgres.Slot) {
+	gate := n.postgres.Floor().Open(*task.History)
+	defer gate.Close()
 	for again := true; again; again = alarm.Sleep(ctx, askPause) {
-		if conn, err := n.dialer.Conn(ctx, n.peer(leader.Index).Addr); err == nil {
-			(&witness{postgres: n.postgres}).run(ctx, conn, slot)
+		if conn, err := n.dialer.Conn(ctx, n.peer(task.Leader.Index).Addr); err == nil {
+			(&witness{gate: gate}).run(ctx, conn, slot)
 		}
 	}
 }
@@ -79,8 +82,7 @@ func (w *witness) answerOn(stream *link.Stream) {
 func (w *witness) Receive(kind link.Kind, payload []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if flushed, ok := decodeFlush(kind, payload); ok && w.stream != nil {
-		w.postgres.Acknowledged(flushed)
+	if flushed, ok := decodeFlush(kind, payload); ok && w.stream != nil && w.gate.Pass(flushed) {
 		w.stream.Send(flushMessage(flushed))
 	}
 }

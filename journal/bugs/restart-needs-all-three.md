@@ -1,10 +1,10 @@
 # Two of three do not serve if one of them has restarted
 
-**This bug is open.** The manual admitted it.
+**This bug is open for meta nodes.** A shard's members now [keep a floor](../floor.md) in memory that outlives their process, and wait for the third only after a reboot.
 
-**How it shows.** Two meta nodes are killed and one returns: nothing is served until the third does. The same holds for a shard whose primary is dead, or has a hung disk, while a standby has restarted and not yet caught up.
+**How it shows.** Two meta nodes are killed and one returns: nothing is served until the third does. The same held for a shard whose primary was dead, or had a hung disk, while a standby had restarted and not yet caught up.
 
-**Cause.** The two that are there cannot tell this from another history. In that one, the survivor lagged, the other two acknowledged a write, and the one that returned has an older disk. Serving would lose the write (`TestOldDiskDoesNotCount`, `TestOldDiskAndLaggingNodeFormNoQuorum`). So when both fail at once, no fix keeps the promise about an outdated disk.
+**Cause.** The two that are there cannot tell this from another history. In that one, the survivor lagged, the other two acknowledged a write, and the one that returned has an older disk. Serving would lose the write (`TestOldDiskDoesNotCount`, `TestOldDiskAndLaggingNodeFormNoQuorum`). So no fix keeps the promise about an outdated disk, unless something other than that disk remembers the write.
 
 Two narrower cases could be told apart. Neither was built, since a mistake there gives two leaders.
 

@@ -66,3 +66,13 @@ func TestWALOfAStandbyWhoseNodeIsFrozen(t *testing.T) {
 	}
 	c.Heal(t)
 }
+
+// showsOnce is for a bug that must win a race against the node.
+func showsOnce(attempt func() (shown bool)) bool {
+	for range 12 {
+		if attempt() {
+			return true
+		}
+	}
+	return false
+}

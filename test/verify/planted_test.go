@@ -32,6 +32,8 @@ const threeShards = "--shards 3 --replicas 1 --faults none --duration 15s --bulk
 
 const lostTails = "--faults lag-both-and-kill --bulk-mb 0"
 
+const oldDisks = "--shards 1 --count 2 --duration 60s --bulk-mb 0 --faults "
+
 // futureStates is a bug only on PostgreSQL 17 and later.
 const futureStates = "a rewind or a copy loses a prepared transaction"
 
@@ -177,6 +179,26 @@ var plantedBugs = []plantedBug{{
 	"an election waits for the dead primary",
 	"internal/shard/election/elect.go", "trusted < 2 &&", "trusted < 3 &&",
 	"--shards 2 --faults lose-primary --count 1 --duration 60s", []history.Check{history.Recovery},
+}, {
+	"a restarted member waits for a primary",
+	"internal/shard/floor/floor.go", "f.inherited = found.Trusted &&", "f.inherited = false && found.Trusted &&",
+	"--shards 1 --faults restart-beside-down --count 1 --duration 60s --bulk-mb 0", []history.Check{history.Recovery},
+}, {
+	"a standby acknowledges without raising its floor",
+	"internal/shard/floor/floor.go", "open && flushed > 0 {", "open && flushed > 0 && false {",
+	oldDisks + "lag-and-old-standby", []history.Check{history.LostWrite},
+}, {
+	"a primary answers without raising its floor",
+	"internal/shard/replicate/schedule.go", " && s.gate.Pass(", " && s.gate.Pass(0*",
+	oldDisks + "lag-and-old-primary", []history.Check{history.LostWrite},
+}, {
+	"a member inherits the floor of one that was not trusted",
+	"internal/shard/floor/floor.go", "f.inherited = found.Trusted &&", "f.inherited = !found.At.Empty() &&",
+	oldDisks + "lag-and-reboot", []history.Check{history.LostWrite},
+}, {
+	"a member inherits the record of an older incarnation",
+	"internal/shard/floor/floor.go", "found.Incarnation+1 == incarnation", "found.Incarnation < incarnation",
+	oldDisks + "lag-and-old-floor", []history.Check{history.LostWrite},
 }, {
 	"COPY drops the rows of bulk loads",
 	"internal/gateway/execute/copyin.go", "i < to && err == nil;", `i < to && err == nil && !(len(data) > 1902 && data[len(data)-1902] == '\t' && data[len(data)-2] == '.');`,

@@ -16,9 +16,8 @@
 //     receives nothing and has replayed everything, and the lease that it last
 //     granted is over.
 //   - The winner has the highest position among two trusted members, or among
-//     all. A member is trusted once it has caught up since it started, because
-//     its disk may be an old one, and only while its PostgreSQL
-//     replays all that it has acknowledged.
+//     all. Its disk may be an old one, so a member is trusted only while that
+//     reaches its floor, and without a floor only once it has caught up.
 //   - A member follows only from a position on the leader's history, and through
 //     a replication slot made for this term and this incarnation.
 //   - A member discards its data only once two others hold all that it may have acknowledged.

@@ -108,7 +108,9 @@ func (m *Member) accept() {
 	if m.role == Standby && m.fenced != nil {
 		m.role, m.appointedAt, m.chosen = Leader, m.now, false
 		m.unfitUntil = 0
-		m.trusted = !m.fenced.Empty()
+		if !m.fenced.Empty() {
+			m.floor.Trust(*m.fenced)
+		}
 		m.beatAt = m.now
 	}
 }

@@ -53,7 +53,9 @@ type Task struct {
 	// Position is where the last Fence left PostgreSQL.
 	Position wal.Position
 	Leader   ID
-	Target   wal.LSN
+	// History is the leader's.
+	History *wal.History
+	Target  wal.LSN
 	// Diverged means that the data is sound but lies off the leader's history, so a rewind may do.
 	Diverged bool
 	// Covered means that both other members hold all that this one has acknowledged. A Rejoin notes that on the disk.
@@ -98,8 +100,6 @@ type (
 	Serving struct{}
 	// CaughtUp says that a Follow task has replayed its Target.
 	CaughtUp struct{}
-	// Doubt says that the Fence under way may end before WAL that this member has acknowledged.
-	Doubt struct{}
 	// DiskFull says whether the disk is nearly full.
 	DiskFull bool
 	// Yield asks a leader to hand over to a member. It is ignored unless CanYield.

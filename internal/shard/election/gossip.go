@@ -94,7 +94,7 @@ func (m *Member) beats() bool { return m.size > 1 && (m.leader == ID{} || m.susp
 func (m *Member) state() State {
 	s := State{
 		Roster: m.roster, Term: m.term, Role: m.role, Winner: m.winner, Successor: m.successor,
-		Trusted: m.trusted, Suspects: m.suspects(), Unable: m.unable || m.leaving, Full: m.full,
+		Trusted: m.floor.Trusted(), Suspects: m.suspects(), Unable: m.unable || m.leaving, Full: m.full,
 		Unfit: m.now < m.unfitUntil,
 	}
 	if m.role == Leader {

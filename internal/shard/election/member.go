@@ -3,6 +3,7 @@ package election
 import (
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -47,10 +48,8 @@ type Member struct {
 	// lastServed is the latest term that is known to have had a serving primary.
 	lastServed uint64
 
-	// trusted means that the disk holds all that this member ever acknowledged.
-	trusted bool
-	// floor is a position that the disk is known to have reached.
-	floor wal.Position
+	// floor knows whether the disk holds all that this member ever acknowledged.
+	floor *floor.Floor
 	grant grant
 	// touchedAt is when it last led, or heard from a leader that hears it.
 	touchedAt time.Duration
@@ -123,8 +122,8 @@ type grant struct {
 
 // New starts a member of a shard of the given size. The record must be one in
 // which the meta nodes had just stored id. Times must be positive, and count suspension.
-func New(env Env, id ID, size int, record Record, now time.Duration) *Member {
-	m := &Member{env: env, id: id, size: size, now: now, wakeAt: now, touchedAt: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
+func New(env Env, id ID, size int, record Record, floor *floor.Floor, now time.Duration) *Member {
+	m := &Member{env: env, id: id, size: size, floor: floor, now: now, wakeAt: now, touchedAt: now, term: record.Term, lastServed: record.Served, roster: record.Roster}
 	// One that led had waited its grants out, and has made none since.
 	if size > 1 && record.Term > 0 && !record.Led {
 		m.grant.until = now + grantTime // an earlier incarnation may just have granted one
@@ -196,7 +195,7 @@ func (m *Member) Status() Status {
 	return Status{
 		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost, Isolated: isolated,
 		Serving:  m.role == Leader && m.serving && !m.resigning,
-		CaughtUp: m.trusted && !m.unable && counts && (m.leader == ID{} || m.attached),
+		CaughtUp: m.floor.Trusted() && !m.unable && counts && (m.leader == ID{} || m.attached),
 		Replaced: m.roster[m.id.Index] > m.id.Incarnation,
 	}
 }

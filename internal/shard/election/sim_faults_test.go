@@ -3,6 +3,8 @@ package election
 import (
 	"slices"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/floor"
 )
 
 // bug is a rule that the simulation takes out of the real code or the model, to prove its checks.
@@ -13,7 +15,7 @@ const (
 	trustAnyDisk     bug = "a restarted member is trusted"
 	forgetPromises   bug = "a restarted member forgets the term"
 	ignoreLeases     bug = "members report while their lease runs"
-	leakyFence       bug = "a fenced standby goes on receiving"
+	leakyFence       bug = "a standby connects again during its fence, and goes on acknowledging"
 	attachBeyondFork bug = "a standby attaches beyond the fork"
 	skipBarrier      bug = "the primary serves before its barrier"
 	sharedSlots      bug = "a replaced member keeps its slot"
@@ -25,6 +27,15 @@ const (
 	copyUnvouched    bug = "a copy counts without a reading of its source"
 	claimLostWrite   bug = "a member takes a term for its own after a hung meta node gave no answer"
 	answerAnyName    bug = "a node answers to any name"
+
+	forwardBeforeNoting bug = "a node forwards a report before it has noted it"
+	noteOnlyWhatPassed  bug = "a node notes no more of a report than the WAL that it has passed on"
+	primaryNotesNothing bug = "a primary answers without raising its floor"
+	forgetFloorAtFence  bug = "a fence forgets the floor"
+	inheritOlderRecord  bug = "a member inherits the record of an older incarnation"
+	inheritUntrusted    bug = "a member inherits the floor of one that was not trusted"
+	ignoreTimelines     bug = "a disk is compared with the floor without their timelines"
+
 	// waitForHungMeta costs only time, so it has a test of its own.
 	waitForHungMeta bug = "a member waits for a hung meta node"
 )
@@ -32,6 +43,7 @@ const (
 var plantedBugs = []bug{
 	trustAnyDisk, forgetPromises, ignoreLeases, leakyFence, attachBeyondFork, skipBarrier, sharedSlots, discardAnyTime, trustAnyRestart, trustClocks,
 	sendUnverified, startUnscrubbed, copyUnvouched, claimLostWrite, answerAnyName,
+	forwardBeforeNoting, primaryNotesNothing,
 }
 
 type faults struct {
@@ -70,6 +82,7 @@ var faultKinds = []func(*world, *node){
 	func(_ *world, n *node) { n.disk.stranded = n.stream != nil },
 	(*world).spoilDisk,
 	(*world).cutLog,
+	(*world).loseTail,
 	(*world).spoilRecord,
 	(*world).zeroPage,
 	(*world).hangMetaDisk,
@@ -81,6 +94,7 @@ var faultKinds = []func(*world, *node){
 	func(w *world, _ *node) { // the power fails
 		for _, n := range slices.Clone(w.nodes) {
 			w.kill(n)
+			*n.memory = floor.Record{}
 		}
 		w.restartDead()
 	},
@@ -103,6 +117,7 @@ func runFaults(seed uint64, planted bug) *world {
 	}
 	level := func(high float64) float64 { return high * float64(w.rand.IntN(3)) / 2 * w.rand.Float64() }
 	w.loss, w.lateness, w.slowness, w.taskFailure = level(0.3), level(0.2), level(0.1), level(0.05)
+	w.reboots = level(1)
 	gap := 100*time.Millisecond + w.upTo(2*time.Second)
 	for i := 0; i < 30 && w.failure == nil; i++ {
 		w.strike(kinds[w.rand.IntN(len(kinds))])
@@ -199,8 +214,7 @@ func (w *world) spoilDisk(n *node) {
 // cutLog damages a record, at which the replay of the next PostgreSQL ends. The node lives on.
 func (w *world) cutLog(n *node) {
 	if length := len(n.disk.log); w.maySpoil(n) && length > 1 {
-		n.crashPostgres()
-		n.disk.log, n.disk.cut = n.disk.log[:length-1-w.rand.IntN(min(length-1, 20))], true
+		w.cutTo(n, length-1-w.rand.IntN(min(length-1, 20)))
 		w.spoilt = n
 	}
 }

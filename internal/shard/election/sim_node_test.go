@@ -3,6 +3,8 @@ package election
 import (
 	"slices"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/shard/floor"
 )
 
 // node is one run of a shard node. It is its Member's Env.
@@ -11,6 +13,9 @@ type node struct {
 	id     ID
 	member *Member
 	server
+	floor *floor.Floor
+	// memory is its machine's.
+	memory *floor.Record
 
 	offset      time.Duration
 	rate        float64
@@ -25,8 +30,8 @@ type node struct {
 	// unscrubbed excuses its answers between the zeroing of a page and its scrub's next reading, which is a known issue.
 	unscrubbed bool
 
-	// Until the next Fence, these are the length of the log when its PostgreSQL stopped as a primary, or as a standby.
-	wrote, received int
+	// Until the next Fence, wrote is the length of the log when its PostgreSQL stopped as a primary.
+	wrote int
 }
 
 // start runs a member's next incarnation on the given disk.
@@ -46,8 +51,8 @@ func (w *world) start(index int, d *disk) *node {
 	if w.bug != startUnscrubbed {
 		n.scrub()
 	}
-	n.member = New(n, n.id, w.size, record, n.clock())
-	n.member.trusted = w.bug == trustAnyDisk
+	n.recall(w.current[index])
+	n.member = New(n, n.id, w.size, record, n.floor, n.clock())
 	w.log("%v starts with %d entries", n.id, len(d.log))
 	w.announce()
 	w.nodes, w.current[index] = append(w.nodes, n), n

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -72,7 +73,10 @@ type server struct {
 
 type job struct {
 	Task
-	connected, caughtUp bool
+	// gate is open from a standby's attachment or a promotion until the task ends.
+	gate       *floor.Gate
+	connection *connection
+	caughtUp   bool
 }
 
 func (n *node) write() {
@@ -83,9 +87,6 @@ func (n *node) write() {
 func (n *node) stopPostgres() {
 	if n.primaryOf != 0 {
 		n.wrote = len(n.disk.log)
-	}
-	if n.stream != nil {
-		n.received = len(n.disk.log)
 	}
 	n.server = server{disk: n.disk, task: n.task}
 	n.disk.endAtBadRecord()
@@ -117,6 +118,9 @@ func (n *node) step(j *job, usual time.Duration, do func()) {
 func (n *node) finish(f Finished) {
 	if n.task.Kind == Lead {
 		n.stopPostgres()
+	}
+	if n.task.gate != nil {
+		n.task.gate.Close()
 	}
 	n.task = nil
 	n.handle(f)
@@ -163,7 +167,7 @@ func (n *node) Start(task Task) {
 				n.finish(Finished{Failed: true})
 				return
 			}
-			n.stream, n.disk.cleared = j, false
+			n.stream, n.disk.cleared, j.gate = j, false, n.floor.Open(*j.History)
 			n.replicate(j)
 		})
 	case Rejoin, Copy:
@@ -172,21 +176,24 @@ func (n *node) Start(task Task) {
 }
 
 func (n *node) fence() {
-	if n.bug != trustAnyRestart {
+	if n.bug == trustAnyRestart {
+		n.floor.Torn(wal.LSN(len(n.disk.log)))
+	} else {
 		n.disk.damaged = n.disk.damaged || len(n.disk.log) < n.wrote
-		if len(n.disk.log) < n.received {
-			n.handle(Doubt{})
-		}
 	}
-	n.wrote, n.received, n.disk.cut = 0, 0, false
+	n.wrote, n.disk.cut = 0, false
 	if n.disk.damaged {
 		n.finish(Finished{Failed: true, Stale: true})
 		return
 	}
 	if n.running = true; n.bug != leakyFence {
 		n.stream = nil
+	} else if n.stream != nil {
+		n.stream.connection = nil
 	}
-	n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared})
+	if n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared}); n.bug == forgetFloorAtFence {
+		n.memory.At.Timeline = 0
+	}
 }
 
 func (n *node) promote(j *job) {
@@ -202,6 +209,7 @@ func (n *node) promote(j *job) {
 	n.write()
 	n.visible = len(n.disk.log)
 	history := n.disk.history()
+	j.gate = n.floor.Open(n.disk.history())
 	if n.bug == attachBeyondFork {
 		for i := range history.Forks {
 			history.Forks[i].At = 1 << 30
@@ -250,7 +258,7 @@ func (n *node) commitAlone(j *job) {
 
 func (n *node) commit(length int) {
 	length = min(length, len(n.disk.log))
-	if length > n.visible {
+	if length > n.visible && (n.size == 1 || n.bug == primaryNotesNothing || n.task.gate.Pass(wal.LSN(length))) {
 		if n.visible = length; n.serving {
 			n.figures.Commits++
 			n.promise(n, length)
@@ -275,6 +283,9 @@ func (n *node) replicate(j *job) {
 	}
 	n.after(n.delay(60*time.Millisecond), func() { n.replicate(j) })
 	p := n.upstream(j)
+	if p == nil || n.chance(n.loss/4) {
+		j.connection = nil
+	}
 	if p == nil || n.now < n.diskHangsUntil {
 		return
 	}
@@ -282,15 +293,20 @@ func (n *node) replicate(j *job) {
 		n.step(j, time.Millisecond, func() { n.finish(Finished{Failed: true, Stale: true}) })
 		return
 	}
+	// A receiver that connects asks for its segment from the start, and writes that over its own copy. It first reports what it has.
+	from, connects := len(n.disk.log), j.connection == nil
+	if connects {
+		from -= from % segmentLength
+		j.connection = &connection{passed: from}
+	}
+	if isPrefix(n.disk.log, p.disk.log) && !p.sends(from) {
+		return
+	}
+	if j.connection.sent = len(p.disk.log); connects {
+		n.report(j, p)
+		return
+	}
 	if isPrefix(n.disk.log, p.disk.log) {
-		// A receiver that connects asks for its segment from the start, and writes that over its own copy.
-		from := len(n.disk.log)
-		if !j.connected {
-			from, j.connected = from-from%segmentLength, true
-		}
-		if !p.sends(from) {
-			return
-		}
 		length := len(p.disk.log)
 		if n.chance(n.slowness * 4) {
 			length -= n.rand.IntN(length - len(n.disk.log) + 1)
@@ -301,8 +317,8 @@ func (n *node) replicate(j *job) {
 		}
 	}
 	if !n.chance(n.loss) {
-		p.slots[n.id.Index].flushed = len(n.disk.log)
-		p.commit(len(n.disk.log))
+		j.connection.passed = len(n.disk.log)
+		n.report(j, p)
 	}
 	if !j.caughtUp && n.disk.position().LSN >= j.Target {
 		j.caughtUp = true

@@ -137,7 +137,7 @@ func TestMemberCatchesUpFromItsCopyUntilItFollows(t *testing.T) {
 		for n.task == nil || n.task.Kind != Rejoin {
 			w.run(time.Millisecond)
 		}
-		for ; !n.member.trusted; w.run(time.Millisecond) {
+		for ; !n.floor.Trusted(); w.run(time.Millisecond) {
 			if !leader.member.CatchesUp(index) {
 				w.fail("the member counts as away while it is %v", n.member.task.Kind)
 				return

@@ -23,8 +23,8 @@ type world struct {
 	current   [MaxMembers]*node
 
 	// How badly things behave. All are zero in a calm world.
-	loss, lateness, slowness, taskFailure float64
-	metaDown                              bool
+	loss, lateness, slowness, taskFailure, reboots float64
+	metaDown                                       bool
 
 	// promised is the log that clients have been told of. It may only grow.
 	promised []entry

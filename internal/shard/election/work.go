@@ -85,7 +85,7 @@ func (m *Member) attach() Task {
 		m.joins++
 		m.join = Join{Number: m.joins, Discard: m.stale || diverged}
 	}
-	task := Task{Leader: m.leader, Target: m.admission.Target, Diverged: diverged}
+	task := Task{Leader: m.leader, History: m.history, Target: m.admission.Target, Diverged: diverged}
 	if !m.stale && !empty {
 		task.Fork = m.history.ForkFrom(*m.fenced)
 	}
@@ -95,7 +95,8 @@ func (m *Member) attach() Task {
 	case !empty && !m.join.Discard:
 		task.Kind = Follow
 	case empty || m.admission.Covered || m.superseded():
-		task.Kind, task.Covered, m.trusted = Rejoin, !empty, false
+		task.Kind, task.Covered = Rejoin, !empty
+		m.floor.Distrust()
 	default:
 		task.Kind = Copy
 	}
@@ -108,12 +109,10 @@ func (m *Member) superseded() bool { return m.fenced != nil && m.fenced.Timeline
 
 func (CaughtUp) apply(m *Member) {
 	if m.task.Term == m.term && m.history != nil {
-		m.trusted, m.attached, m.failures = true, true, 0
-		m.floor = wal.Position{Timeline: m.term, LSN: m.task.Target}
+		m.attached, m.failures = true, 0
+		m.floor.Trust(wal.Position{System: m.history.System, Timeline: m.term, LSN: m.task.Target})
 	}
 }
-
-func (Doubt) apply(m *Member) { m.trusted = false }
 
 func (f Finished) apply(m *Member) {
 	task := m.task
@@ -123,9 +122,7 @@ func (f Finished) apply(m *Member) {
 		m.unable, m.damaged, m.cleared = f.Failed, f.Failed && f.Stale, f.Cleared
 		if !m.unable {
 			m.fenced = &f.Position
-			// A PostgreSQL that restarted alone may have done so on another disk.
-			m.trusted = m.trusted && !f.Position.Empty() && f.Position.Compare(m.floor) >= 0
-			m.floor = f.Position
+			m.floor.Fenced(f.Position)
 		}
 	case Found, Lead:
 		if task.Term == m.term {

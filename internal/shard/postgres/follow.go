@@ -34,7 +34,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 	if !p.followed {
 		p.reserveWAL(ctx)
 	}
-	s.receiving, p.followed = p, true
+	p.followed = true
 	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
 		return err
 	}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/damage"
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -21,10 +21,8 @@ import (
 // owed is what the next Fence must find.
 type owed struct {
 	// wrote is how far this member's last term had flushed its log, if no Fence has found that since.
-	wrote    atomic.Pointer[wal.Position]
-	received atomic.Uint64
-	// receiving is the process that may have flushed more than received, if any.
-	receiving *process
+	wrote atomic.Pointer[wal.Position]
+	floor floor.Floor
 }
 
 // writtenMark has how far a primary had flushed its log a moment ago, for a node that starts anew. Not every change leaves its
@@ -59,25 +57,8 @@ func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
 	return marked
 }
 
-// Acknowledged tells a standby how much of the log its primary may count on it for. It takes one caller at a time, and none during a Fence.
-func (s *Server) Acknowledged(upTo wal.LSN) { s.received.Store(max(s.received.Load(), uint64(upTo))) }
-
-// noteReceived asks a standby that will acknowledge no more how much it has.
-func (s *Server) noteReceived(ctx context.Context, p *process, conn *pgconn.PgConn) error {
-	if s.receiving != p {
-		return nil
-	}
-	text, err := firstValue(ctx, conn, "SELECT coalesce(pg_last_wal_receive_lsn(), '0/0')")
-	if err != nil {
-		return err
-	}
-	received, err := wal.ParseLSN(text)
-	if err == nil {
-		s.receiving = nil
-		s.received.Store(max(s.received.Load(), uint64(received)))
-	}
-	return err
-}
+// Floor returns the position that this member's disk must reach, and whether it counts if it does.
+func (s *Server) Floor() *floor.Floor { return &s.floor }
 
 // checkOwed judges the position that a Fence has found.
 func (s *Server) checkOwed(at wal.Position) error {
@@ -101,12 +82,22 @@ func (s *Server) checkOwed(at wal.Position) error {
 		return err
 	}
 	s.fencedAt, s.goesOn = at, gap || log.GoesOn(at.LSN, s.led)
-	short, err := endsBefore(log, at.LSN, wal.LSN(s.received.Load()))
-	if (short || err != nil || s.receiving != nil && s.goesOn) && s.Doubt != nil {
-		s.Doubt()
-	}
-	s.forgetOwed()
+	s.wrote.Store(nil)
+	s.explainShortfall(log, at)
 	return nil
+}
+
+// explainShortfall looks at a log that ends below the floor. It may lack nothing but the rest of a record.
+func (s *Server) explainShortfall(log *wal.Log, at wal.Position) {
+	owed := s.floor.Record()
+	if !owed.Trusted || at.Compare(owed.At) >= 0 {
+		return
+	}
+	if short, err := endsBefore(log, at.LSN, owed.At.LSN); at.Timeline == owed.At.Timeline && !short && err == nil {
+		s.floor.Torn(at.LSN)
+		return
+	}
+	slog.Warn("this member does not count until it has caught up: it has acknowledged more than its disk holds", "holds", at.String(), "acknowledged", owed.At.String())
 }
 
 // stoppedLog opens a log that ends at a position.
@@ -139,12 +130,6 @@ func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)
 		visit(r)
 		return nil
 	})
-}
-
-func (s *Server) forgetOwed() {
-	s.wrote.Store(nil)
-	s.received.Store(0)
-	s.receiving = nil
 }
 
 // endsBefore reports whether replay has stopped at a record that had been flushed whole. A flush ends at a page's end or a record's.

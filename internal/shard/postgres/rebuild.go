@@ -42,7 +42,7 @@ func (s *Server) Discard() error {
 	}
 	s.damage.Store(nil)
 	s.condemned.Store(false)
-	s.forgetOwed()
+	s.wrote.Store(nil)
 	s.tail = tail{}
 	crashpoint.Reach("data-discarded")
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())

@@ -268,14 +268,14 @@ func (s *Server) position(ctx context.Context) (wal.Position, error) {
 	if state.readable {
 		login, cancel := context.WithTimeout(watched, loginPatience)
 		defer cancel()
-		if at, err := s.askPosition(login, p); err == nil || watched.Err() != nil || login.Err() == nil {
+		if at, err := s.askPosition(login); err == nil || watched.Err() != nil || login.Err() == nil {
 			return at, err
 		}
 	}
 	return s.positionBlind(ctx, p)
 }
 
-func (s *Server) askPosition(ctx context.Context, p *process) (wal.Position, error) {
+func (s *Server) askPosition(ctx context.Context) (wal.Position, error) {
 	conn, err := s.connect(ctx, "database")
 	if err != nil {
 		return wal.Position{}, err
@@ -287,9 +287,6 @@ func (s *Server) askPosition(ctx context.Context, p *process) (wal.Position, err
 	}
 	replayed, err := query(ctx, conn, "SELECT pg_last_wal_replay_lsn()")
 	if err != nil {
-		return wal.Position{}, err
-	}
-	if err := s.noteReceived(ctx, p, conn); err != nil {
 		return wal.Position{}, err
 	}
 	return parsePosition(system[0], system[1], replayed[0])

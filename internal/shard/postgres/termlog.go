@@ -53,7 +53,7 @@ func (s *Server) openLog(history wal.History) error {
 	log.tracker = s.latest.Load().tracker
 	log.tracker.Lead(history)
 	log.stream, err = replicate.Start(replicate.Config{
-		Primary: log, Dir: dir, History: history, Version: s.Install.Version,
+		Primary: log, Floor: &s.floor, Dir: dir, History: history, Version: s.Install.Version,
 		Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -26,6 +27,7 @@ const (
 type schedule struct {
 	// alone means that the shard has one member, whose own disk must do.
 	alone bool
+	gate  *floor.Gate
 
 	flushed wal.LSN // on the primary's disk
 	wanted  wal.LSN // somebody waits for it
@@ -78,7 +80,7 @@ func (s *schedule) acknowledge(member int, report Progress) {
 func (s *schedule) witness(now time.Duration, member int, known wal.LSN) {
 	k := &s.standbys[member]
 	known = min(known, k.Flushed)
-	if k.known = max(k.known, known); known > s.durable {
+	if k.known = max(k.known, known); known > s.durable && s.gate.Pass(known) {
 		s.durable, s.eager, s.since = known, member, now
 	}
 }

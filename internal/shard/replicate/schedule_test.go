@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -29,6 +30,7 @@ type answer struct {
 
 func newWorld(first, second time.Duration) *world {
 	w := &world{now: time.Second, delay: [members]time.Duration{1: first, 2: second}}
+	w.gate = new(floor.Floor).Open(wal.History{Timeline: 1})
 	w.attach(1, 0)
 	w.attach(2, 0)
 	w.step()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -40,6 +41,8 @@ type Primary interface {
 // Config describes one term's Stream.
 type Config struct {
 	Primary Primary
+	// Floor is the primary's own. It rises before Durable does.
+	Floor *floor.Floor
 	// Dir is the directory of the WAL's segments.
 	Dir     *os.File
 	History wal.History
@@ -92,7 +95,7 @@ func Start(config Config) (*Stream, error) {
 	}
 	s := &Stream{config: config, timer: timer, ringsAt: never, flushes: make(chan struct{}, 1), segments: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.schedule.alone = config.Alone
+	s.schedule.alone, s.schedule.gate = config.Alone, config.Floor.Open(config.History)
 	go s.keepTime()
 	go s.flush()
 	if !config.Alone {
@@ -103,6 +106,7 @@ func Start(config Config) (*Stream, error) {
 
 // Close ends the Stream and its standbys' connections.
 func (s *Stream) Close() {
+	s.schedule.gate.Close()
 	s.cancel(ErrEnded)
 	s.timer.Close()
 }

@@ -1,0 +1,159 @@
+package floor
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// Memory is where Linux keeps files that last until the machine stops.
+const Memory = "/dev/shm"
+
+// A file is one page: the number of the slot that counts, two slots, and the path of the member's directory.
+// A save fills the other slot and then changes the number, so a process may die at any instruction.
+const (
+	filePrefix = "sluice-floor-"
+	fileSize   = 4096
+	slotsAt    = 8
+	slotSize   = 64
+	dirAt      = slotsAt + 2*slotSize
+	// A slot has five numbers, and then their seal.
+	sealAt = 5 * 8
+)
+
+// File keeps a Record in mapped memory, so that saving takes no system call and cannot fail.
+type File struct {
+	page []byte
+	// seed begins each seal. It ties the Record to this boot of the machine, and to its member.
+	seed uint32
+}
+
+// OpenFile takes over the file of a name in memory, a directory of a tmpfs, and returns what was left there. The name should be
+// one that other users cannot guess. A Record that is damaged, or that a running process may still raise, reads as zero.
+// Dir is the member's directory, for Sweep.
+func OpenFile(memory, name, dir string) (*File, Record, error) {
+	var system unix.Statfs_t
+	if err := unix.Statfs(memory, &system); err != nil || system.Type != unix.TMPFS_MAGIC {
+		return nil, Record{}, fmt.Errorf("%s: %w", memory, cmp.Or(err, errors.New("it is no tmpfs")))
+	}
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, Record{}, err
+	}
+	path := filepath.Join(memory, filePrefix+name)
+	file, err := lock(path, os.O_CREATE)
+	if errors.Is(err, unix.EWOULDBLOCK) && os.Remove(path) == nil {
+		file, err = lock(path, os.O_CREATE|os.O_EXCL)
+	}
+	if err != nil {
+		return nil, Record{}, err
+	}
+	defer file.Close() // the mapping keeps the lock
+	// A store to a page that a full tmpfs could not supply would end the process.
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, fileSize); err != nil {
+		return nil, Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	page, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if clear(page[dirAt:]); len(dir) < fileSize-dirAt {
+		copy(page[dirAt:], dir)
+	}
+	f := &File{page: page, seed: crc32.ChecksumIEEE(append(boot, name...))}
+	return f, f.load(), nil
+}
+
+// lock opens a file that belongs to this user alone, and that no other process has.
+func lock(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	var stat unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &stat)
+	if isPrivate := int(stat.Uid) == os.Geteuid() && stat.Mode == unix.S_IFREG|0o600; err == nil && !isPrivate {
+		err = fs.ErrPermission
+	}
+	if err == nil {
+		err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// Sweep removes the files of members whose directories are gone. It ignores failures, since each file costs only a page.
+func Sweep(memory string) {
+	paths, _ := filepath.Glob(filepath.Join(memory, filePrefix+"*"))
+	for _, path := range paths {
+		if !isOrphan(path) {
+			continue
+		}
+		if file, err := lock(path, 0); err == nil {
+			_, _ = os.Remove(path), file.Close()
+		}
+	}
+}
+
+func isOrphan(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	dir := make([]byte, fileSize-dirAt)
+	if _, err := file.ReadAt(dir, dirAt); err != nil || dir[0] == 0 {
+		return false
+	}
+	_, err = os.Lstat(unix.ByteSliceToString(dir))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (f *File) current() *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&f.page[0])) }
+
+func (f *File) slot(number uint64) []byte { return f.page[slotsAt+number%2*slotSize:][:slotSize] }
+
+func (f *File) seal(number uint64) uint64 {
+	return 1<<32 | uint64(crc32.Update(f.seed, crc32.IEEETable, f.slot(number)[:sealAt]))
+}
+
+func (f *File) load() (r Record) {
+	number := f.current().Load()
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(f.slot(number)[8*i:]) }
+	if word(sealAt/8) != f.seal(number) {
+		return Record{}
+	}
+	return Record{Incarnation: word(0), Trusted: word(1) == 1, At: wal.Position{System: word(2), Timeline: word(3), LSN: wal.LSN(word(4))}}
+}
+
+// Save takes one caller at a time.
+func (f *File) Save(r Record) {
+	var trusted uint64
+	if r.Trusted {
+		trusted = 1
+	}
+	number := f.current().Load() + 1
+	slot := f.slot(number)
+	for i, word := range [...]uint64{r.Incarnation, trusted, r.At.System, r.At.Timeline, uint64(r.At.LSN)} {
+		binary.LittleEndian.PutUint64(slot[8*i:], word)
+	}
+	binary.LittleEndian.PutUint64(slot[sealAt:], f.seal(number))
+	f.current().Store(number)
+	binary.LittleEndian.PutUint64(f.slot(number - 1)[sealAt:], 0) // or damage to the number could bring that slot back
+}
+
+// Close leaves the Record to the next process. Nothing may be saved from then on.
+func (f *File) Close() { _ = unix.Munmap(f.page) }

@@ -1,0 +1,92 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/shard/floor"
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func (s *scene) restart(members ...health.Node) {
+	s.t.Helper()
+	for _, n := range members {
+		s.must(cluster.Kill(n.Name))
+	}
+	for _, n := range members {
+		s.must(cluster.Start(n.Name))
+	}
+}
+
+func TestShardWithOneMemberDownAndOneRestarted(t *testing.T) {
+	s := newScene(t)
+	s.must(cluster.Kill(s.primary.Name, s.first.Name))
+	s.must(cluster.Start(s.first.Name))
+	s.awaitCommits()
+	for _, members := range [][]health.Node{{s.first}, {s.second}, {s.first, s.second}} {
+		s.restart(members...)
+		s.awaitCommits()
+	}
+	// An upgrade stops each node cleanly.
+	for _, n := range []health.Node{s.first, s.second} {
+		s.must(cluster.Stop(n.Name))
+		s.must(cluster.Start(n.Name))
+		s.awaitCommits()
+	}
+	s.check()
+}
+
+// The disk is sound, but after a reboot nothing can prove that.
+func TestMemberWithoutItsFloorDoesNotCount(t *testing.T) {
+	s := newScene(t)
+	file := floorFile(t, s.first)
+	s.must(cluster.Kill(s.primary.Name, s.first.Name))
+	s.must(os.Remove(file))
+	s.must(cluster.Start(s.first.Name))
+	s.expectNoPrimary()
+	s.restart(s.first) // which finds a record now, of a run that never counted
+	s.expectNoPrimary()
+	s.check()
+}
+
+// The primary's node restarts on a log that lacks its last commit, which only a standby that is down has.
+func TestRestartedPrimaryThatLostItsLastCommitDoesNotCount(t *testing.T) {
+	s := newScene(t)
+	s.check()
+	session := cluster.Session(t, 0)
+	session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last (v int)")
+	s.must(cluster.Kill(s.second.Name))
+	dir, old := cluster.NodeDir(s.primary.Name), filepath.Join(t.TempDir(), "old")
+	s.copyRunning(s.primary, old)
+	session.Run("INSERT INTO last VALUES (1)")
+	s.must(cluster.Kill(s.primary.Name, s.first.Name))
+	s.must(os.RemoveAll(dir))
+	s.must(os.Rename(old, dir))
+	s.must(cluster.Start(s.primary.Name, s.second.Name))
+	s.expectNoPrimary()
+	cluster.Heal(t)
+	session.Want("1", "SELECT count(*) FROM last")
+}
+
+// copyRunning takes what a snapshot of a member's disk would.
+func (s *scene) copyRunning(n health.Node, to string) {
+	s.must(local.Signal(syscall.SIGSTOP, n.PID))
+	s.signal(syscall.SIGSTOP, n)
+	err := exec.Command("cp", "-aT", cluster.NodeDir(n.Name), to).Run()
+	s.signal(syscall.SIGCONT, n)
+	s.must(errors.Join(err, local.Signal(syscall.SIGCONT, n.PID)))
+}
+
+func floorFile(t *testing.T, n health.Node) string {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.PID))
+	testcluster.Check(t, err)
+	return string(regexp.MustCompile(floor.Memory + `/sluice-floor-\w+`).Find(maps))
+}
