@@ -17,6 +17,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
+| | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
 | | [proof-of-a-term](proof-of-a-term.md) | What must a confirming round cover? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |

@@ -10,7 +10,7 @@ With the messages that existed there was no fix. The primary and one standby ack
 
 | Where that memory is | Verdict |
 | --- | --- |
-| The other standby's node, told of every flush | It covers a reboot too. But each commit waits for the farther standby, a silent one stops commits until etcd has struck it from a list, and the list has two rules of its own without which a model loses a write. It also keeps the second round trip that [the relay](relay.md) removes. |
+| The other standby's node, told of every flush | It covers a reboot too. But each commit waits for the farther standby, a silent one stops commits until etcd has struck it from a list, and the list has two rules of its own without which a model loses a write. It also keeps the second round trip that a relay of acknowledgements removes. |
 | The same, told of what is *offered*, beside the WAL | Safe in a model of 9 million states, with no second trip. Commits still wait for the farther node, and a sound member that dies with WAL on its way looks old. |
 | etcd | A consensus write for each flush. |
 | A second file on the member's disk | It goes back together with the disk. |
@@ -40,7 +40,7 @@ Two guesses of the old code went. A standby was doubted if PostgreSQL had *recei
 
 ## Checks
 
-The election's simulation runs the real `Floor`. Its standbys report through their nodes, machines reboot, files cannot be opened, and a new fault cuts a log exactly to its floor while another member dies. Nine planted bugs concern the floor. Chance found four of them within 2,000 schedules. It found two only after 10,000 or more, and one not in 100,000, so five have directed schedules.
+The election's simulation runs the real `Floor`. Its standbys report through their nodes, machines reboot, files cannot be opened, and a new fault cuts a log exactly to its floor while another member dies. Ten planted bugs concern the floor. Chance finds five of them quickly. Two took 10,000 schedules or more, and one was not found in 100,000, so the other five have directed schedules.
 
 One planted bug could not be made to lose anything: a report that passes a closed gate late, before the election. It raises the floor, and every new term fences again. Only a standby that goes on acknowledging after its *last* fence does harm, and that is planted.
 

@@ -93,8 +93,6 @@ type Options struct {
 	Database string
 	// Settings are the operator's, each "name=value".
 	Settings []string
-	// Doubt, if set, is called by a Fence whose position may lie before WAL that this member has acknowledged.
-	Doubt func()
 	// CatchesUp, if set, reports whether another member's node is at work on that, so that its WAL must be kept.
 	CatchesUp func(member int) bool
 }
