@@ -12,6 +12,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [epochs](epochs.md) | What do epochs, a cache of reads and a cheaper outcome row save? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |
+| | [trace](trace.md) | Where did a late transaction's time go, and how is that known cheaply? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/strain"
+	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // ErrMalformed reports a payload that is not the message it claims to be.
@@ -127,8 +128,18 @@ func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
 	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt)
+	for _, micros := range &m.Stay {
+		b = appendNumbers(b, uint64(micros))
+	}
 	b = appendTableLocks(b, m.TableLocks)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
+}
+
+func (d *decoder) stay() (s trace.Stay) {
+	for i := range s {
+		s[i] = uint32(d.number())
+	}
+	return s
 }
 
 // Decode fills m from payload. Rows and Error point into payload.
@@ -138,7 +149,7 @@ func (m *Done) Decode(payload []byte) error {
 	*m = Done{
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		HeldAt: d.timestamp(), TableLocks: d.tableLocks(),
+		HeldAt: d.timestamp(), Stay: d.stay(), TableLocks: d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

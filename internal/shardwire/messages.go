@@ -6,6 +6,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/trace"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -125,6 +126,8 @@ type Done struct {
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.
 	// Waits for turns and locks do not count: they are no sign of overload.
 	Queued time.Duration
+	// Stay says how long the Request was with the node, and why.
+	Stay trace.Stay
 	// Strain says how short of processor time the node is.
 	Strain strain.Level
 	// ReadBack has those of the Request's that could be read.

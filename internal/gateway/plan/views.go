@@ -27,6 +27,10 @@ var Views = map[string][]Column{
 		{"shard", pgtype.Int4OID}, {"transaction_id", pgtype.TextOID}, {"blocked_by", pgtype.TextOID}, {"kind", pgtype.TextOID},
 		{"waited_ms", pgtype.Float8OID}, {"query", pgtype.TextOID},
 	},
+	"waits": {
+		{"multi_shard", pgtype.BoolOID}, {"shard", pgtype.Int4OID}, {"wait", pgtype.TextOID}, {"total_ms", pgtype.Float8OID},
+		{"transactions", pgtype.Int8OID}, {"late_ms", pgtype.Float8OID}, {"late_transactions", pgtype.Int8OID},
+	},
 	"sessions": {
 		{"pid", pgtype.Int4OID}, {"role", pgtype.TextOID}, {"application_name", pgtype.TextOID}, {"client_addr", pgtype.TextOID},
 		{"connected", pgtype.TimestamptzOID}, {"state", pgtype.TextOID}, {"state_change", pgtype.TimestamptzOID},

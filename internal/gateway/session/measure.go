@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // surveyLimit is how long a view waits for other nodes.
@@ -31,6 +32,20 @@ func latencyView() (records []record) {
 		r := record{"transactions": b.Count}
 		if !math.IsInf(b.UpTo, 1) {
 			r["up_to_ms"] = 1000 * b.UpTo
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+func waitsView() (records []record) {
+	for _, e := range meter.Waits.Entries() {
+		r := record{
+			"multi_shard": e.MultiShard, "wait": e.Wait.String(), "total_ms": milliseconds(e.Time), "transactions": e.Longest,
+			"late_ms": milliseconds(e.LateTime), "late_transactions": e.LateLongest,
+		}
+		if e.Shard != trace.NoShard {
+			r["shard"] = int32(e.Shard)
 		}
 		records = append(records, r)
 	}

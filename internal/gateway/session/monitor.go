@@ -169,6 +169,10 @@ func (s *session) startBatch() {
 	m := &s.monitor
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if s.tx.open {
+		s.tx.idle += s.work.arrived.Sub(m.since)
+		s.replay.state.tx.idle = s.tx.idle
+	}
 	m.active, m.since, m.rested = true, s.work.arrived, false
 	s.setAlarmLocked(time.Time{}, nil)
 }

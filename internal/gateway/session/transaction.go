@@ -30,6 +30,8 @@ type transaction struct {
 	// before it, and ending that those have succeeded, so that an error ends the block.
 	committing, ending bool
 	began              time.Time
+	// idle is how long it has waited for its client.
+	idle time.Duration
 	modes
 	// before is what a rollback returns the settings to.
 	before settings.State
@@ -160,7 +162,9 @@ func (s *session) commit() error {
 		p.held = p.hold
 	}
 	if s.tx.statements > 0 {
-		meter.Committed(s.tx.statements, time.Since(s.tx.began))
+		took := time.Since(s.tx.began)
+		meter.Committed(s.tx.statements, took)
+		s.txn.Account(took, s.tx.idle)
 	}
 	s.settings.Commit(s.txn.ReadBack)
 	s.lapsed = s.tx.lapsed

@@ -110,6 +110,8 @@ func (s *session) view(name string) (records []record, err error) {
 		return s.preparedView(), nil
 	case "latency":
 		return latencyView(), nil
+	case "waits":
+		return waitsView(), nil
 	case "restarts":
 		return s.restartsView(), nil
 	case "statements", "gateway_statements":

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/strain"
+	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // open does what comes before an attempt's first statements: it queues for rows, and is admitted.
@@ -69,7 +70,9 @@ func (t *Txn) admit(b *Batch, claim admit.Claim) error {
 	gate := t.manager.config.Gate
 	var err error
 	if claim <= admit.Reading && gate.Full() {
+		since := time.Now()
 		err = t.block(max(t.options.RetryTimeout, DefaultRetryTimeout), gate.AwaitRoom)
+		t.waited(trace.Admission, trace.NoShard, since)
 	}
 	if isLarge(b) {
 		gate = t.manager.bulk
@@ -79,7 +82,7 @@ func (t *Txn) admit(b *Batch, claim admit.Claim) error {
 		for i := 1; i < len(b.Statements); i++ {
 			shard = gate.Narrower(shard, b.Statements[i].Shard)
 		}
-		err = t.awaitVerdict(gate.Enter(&t.place, shard, claim))
+		err = t.awaitVerdict(gate.Enter(&t.place, shard, claim), shard)
 	}
 	if err == admit.ErrCongested || err == admit.ErrFull { //nolint:errorlint // they are never wrapped
 		t.manager.refused.Add(1)
@@ -87,8 +90,12 @@ func (t *Txn) admit(b *Batch, claim admit.Claim) error {
 	return err
 }
 
-func (t *Txn) awaitVerdict(verdict <-chan error) error {
-	for verdict != nil {
+func (t *Txn) awaitVerdict(verdict <-chan error, shard int) error {
+	if verdict == nil {
+		return nil
+	}
+	defer t.waited(trace.Admission, shard, time.Now())
+	for {
 		if err := t.interrupted(); err != nil {
 			return err
 		}
@@ -98,7 +105,6 @@ func (t *Txn) awaitVerdict(verdict <-chan error) error {
 		case <-t.wake:
 		}
 	}
-	return nil
 }
 
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.

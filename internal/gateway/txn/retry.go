@@ -11,6 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // Retry takes any error that a statement or Commit gave. If it returns nil, the attempt is
@@ -77,6 +78,11 @@ func (t *Txn) configure() {
 func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) error {
 	if pause == 0 {
 		return t.interrupted()
+	}
+	if restart.Cause == attempt.Outage {
+		defer t.waited(trace.Failover, restart.Shard, time.Now())
+	} else {
+		defer t.waited(trace.Backoff, trace.NoShard, time.Now())
 	}
 	cluster := t.manager.config.Shards
 	return t.block(left, func(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // lockedPatience is how long a replayable attempt keeps its locks while it waits for another shard.
@@ -103,6 +104,7 @@ func (t *Txn) connect(lane shards.Lane, missing []int) error {
 	if locked {
 		limit = lockedPatience
 	}
+	defer t.waited(trace.Failover, missing[0], time.Now())
 	return t.block(limit, func(ctx context.Context) error {
 		var dialing errgroup.Group
 		for _, shard := range missing {

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/trace"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -31,7 +32,10 @@ func (e *env) Shards() int                { return e.manager.config.Shards.Count
 func (e *env) Clock() timestamp.Timestamp { return e.manager.config.Shards.Clock() }
 func (e *env) Replayable() bool           { return e.replayable }
 
-func (e *env) AskTick(serial uint64) { e.manager.config.Oracle.Notify(e, serial) }
+func (e *env) AskTick(serial uint64) {
+	e.askedAt = e.Now()
+	e.manager.config.Oracle.Notify(e, serial)
+}
 
 func (e *env) Oracle() (last uint64, silent bool) {
 	oracle := e.manager.config.Oracle
@@ -60,7 +64,9 @@ func (e *env) Resolve(home int, term uint64, id txid.Attempt, patience time.Dura
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
+		asked := time.Now()
 		r := t.manager.config.Shards.Settle(ctx, home, term, id)
+		t.waited(trace.Failover, home, asked)
 		if r.Fate != shardwire.Undecided {
 			settledCommit.Log(id.ID, "attempt", id.N, "home", home, "committed", r.Fate == shardwire.Committed)
 		}
@@ -89,6 +95,7 @@ func (e *env) Ticked(serial uint64, tick timestamp.Timestamp) {
 	t := (*Txn)(e)
 	t.mu.Lock()
 	defer t.unlock()
+	t.path.Waited(trace.Tick, trace.NoShard, t.askedAt, e.Now())
 	t.core.Ticked(serial, tick)
 }
 
@@ -143,6 +150,8 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
 	m.report(r.stream.Shard, c, &done)
+	r.txn.path.Trip(r.stream.Shard, c.SentAt, time.Since(epoch), &done.Stay)
+	r.txn.large = r.txn.large || c.Large()
 	deliver(c, copyRows(done.Rows))
 	r.txn.core.Answered(r.stream, &done)
 	return nil
@@ -166,5 +175,8 @@ func deliver(c *attempt.Call, rows *buffer) {
 func (r *receiver) Closed(err error) {
 	r.txn.mu.Lock()
 	defer r.txn.unlock()
+	if c := r.stream.Running(); c != nil {
+		r.txn.path.Waited(trace.Failover, r.stream.Shard, c.SentAt, time.Since(epoch))
+	}
 	r.txn.core.Closed(r.stream, cmp.Or(err, errHungUp))
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/trace"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -85,6 +86,10 @@ type Txn struct {
 	onProbe    func(shardwire.Probe)
 	stopWait   context.CancelCauseFunc
 	deputy     *Txn
+	// path is where the transaction's time has gone, unless it is large. askedAt is when it last asked the oracle.
+	path    trace.Path
+	large   bool
+	askedAt time.Duration
 }
 
 // Begin starts a transaction, with no I/O. Admission and the snapshot come with the first Send.
@@ -96,6 +101,7 @@ func (t *Txn) Begin(o Options) {
 	t.mu.Lock()
 	defer t.unlock()
 	t.core.Begin(&o)
+	t.resetPath()
 }
 
 // Forget frees the last transaction's memory, for a session that has none and will be idle for long. Only Begin or Close may follow.
@@ -105,6 +111,7 @@ func (t *Txn) Forget() {
 	t.mu.Lock()
 	defer t.unlock()
 	t.core.Forget()
+	t.path = trace.Path{}
 }
 
 // Attempt returns the id of the current or last attempt.

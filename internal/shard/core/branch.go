@@ -130,6 +130,7 @@ type progress struct {
 	parking                     parking
 	outbox                      outbox
 	search                      search
+	stay                        stay
 	// heldAt is for the Done.
 	heldAt timestamp.Timestamp
 	// inFile is when its commit first waited at a gate that was ajar, or zero.
@@ -180,7 +181,7 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 		return
 	}
 	c.count(b)
-	b.Request, b.age, b.progress = r, r.Age, progress{}
+	b.Request, b.age, b.progress = r, r.Age, progress{stay: stay{since: c.now}}
 	b.Done, b.DropsRows = shardwire.Done{}, false
 	b.txn.work.Attempt = r.Attempt
 	c.Ledger.Observe(r.Clock)

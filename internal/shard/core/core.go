@@ -110,6 +110,7 @@ func (c *Core) Step(now time.Duration, e *Event, out *Effects) {
 		c.swept(e.Split.Mark)
 	case b.state != ended:
 		c.apply(b, e)
+		c.noteStay(b)
 	}
 	for i := 0; i < len(c.ready); i++ {
 		b := c.ready[i]
@@ -162,6 +163,7 @@ func (c *Core) apply(b *Branch, e *Event) {
 func (c *Core) advance(b *Branch) {
 	for c.step(b) {
 	}
+	c.noteStay(b)
 }
 
 func (c *Core) step(b *Branch) bool {

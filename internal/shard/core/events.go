@@ -240,6 +240,8 @@ type Result struct {
 	Outcome *commit.Outcome
 	// Gathered is how many bytes of rows have not been sent.
 	Gathered int
+	// Took, unless zero, is how long the Job ran once it had a backend.
+	Took time.Duration
 	// ReadBack is for the Done.
 	ReadBack shardwire.Settings
 }

@@ -62,12 +62,12 @@ func (b *branch) start() {
 // work implements task: it runs the Job, and tells the core.
 func (b *branch) work() {
 	t, job, result := b.t, &b.Job, &b.Result
-	var started time.Time
 	if job.End == core.ReadOutcome {
 		b.readOutcome()
 	} else if result.Failure = b.getBackend(); result.Failure == nil {
-		started = time.Now() // or no read would seem quick while there is a queue, which only lanes can clear
+		started := time.Now() // or no read would seem quick while there is a queue, which only lanes can clear
 		b.runPipeline()
+		result.Took = time.Since(started)
 	}
 	b.completeResult()
 	pid := b.putBackend()
@@ -87,7 +87,7 @@ func (b *branch) work() {
 		t.bare--
 	}
 	if job.Begin == core.BeginImported && result.Failure == nil {
-		t.lanes.learn(b, time.Since(started))
+		t.lanes.learn(b, result.Took)
 	}
 	if b.closed && b.backend != nil { // the term has ended
 		b.backend.Close()

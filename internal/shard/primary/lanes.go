@@ -254,7 +254,7 @@ func (l *lane) answer(w *batch) {
 		if took < quickTime*time.Duration(len(w.ends)) {
 			*b.quickness = quickRuns
 		}
-		b.lane, b.batch = nil, nil
+		b.lane, b.batch, b.Result.Took = nil, nil, took
 		if b.Result.Again = i >= len(w.ends); !b.Result.Again {
 			b.rows.bytes, b.Result.Outputs = w.rows[start:w.ends[i]:w.ends[i]], 1
 			start = w.ends[i]

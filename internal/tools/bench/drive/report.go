@@ -28,6 +28,7 @@ type Report struct {
 	Processes int   `json:"processes"`
 	Findings
 	Usage
+	Trace
 	Kinds   []KindTally `json:"kinds"`
 	Seconds []Second    `json:"seconds"`
 }
@@ -67,6 +68,7 @@ func (r *run) report(rate float64, usage Usage) *Report {
 	report := &Report{
 		Format: reportFormat, Scenario: r.options.Scenario, Layout: *r.env.Layout, Seed: r.env.Seed, Sessions: r.options.Sessions,
 		Offered: rate, Includes: []int{r.env.Process}, Processes: r.env.Processes, Findings: r.env.findings, Usage: usage, Kinds: r.kinds,
+		Trace: r.env.trace,
 	}
 	for i := range r.seconds {
 		s := &r.seconds[i]
@@ -126,6 +128,7 @@ func (r *Report) Merge(o *Report) error {
 	r.ClientCPU += o.ClientCPU
 	r.GatewayMemory = max(r.GatewayMemory, o.GatewayMemory)
 	maps.Copy(r.Stats, o.Stats)
+	r.Waits, r.Late, r.Events = append(r.Waits, o.Waits...), append(r.Late, o.Late...), append(r.Events, o.Events...)
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (r *run) second(t time.Time) *second {
 
 // runOnce offers rate statements a second, or runs a closed loop if rate is 0.
 func runOnce(ctx context.Context, o *Options, env *Env, scenario Scenario, rate float64) (*Report, error) {
-	env.findings = newFindings()
+	env.findings, env.trace = newFindings(), Trace{}
 	work, err := scenario.Workload(ctx, env)
 	if err != nil {
 		return nil, err
@@ -131,6 +131,7 @@ func (r *run) load(ctx context.Context, sessions []*Session, rate float64) (usag
 	}
 	group.Go(func() { r.network.sample(measured, r.env.Servers, r.options.Timeout) })
 	group.Go(func() { r.showProgress(measured) })
+	group.Go(func() { r.watchWaits(ctx) })
 	group.Go(func() { usage = r.watchServers(ctx) })
 	if rate == 0 {
 		for _, s := range sessions {

@@ -122,6 +122,7 @@ type Env struct {
 	outages  atomic.Int64
 	mu       sync.Mutex
 	findings Findings
+	trace    Trace
 }
 
 // Findings is what a run found beside latency and goodput.

@@ -21,6 +21,7 @@ import (
 )
 
 type scenario struct {
+	drive.Kills
 	scale      float64
 	exports    int
 	exportRate float64
@@ -33,6 +34,7 @@ func Command() *cobra.Command {
 	cmd := drive.Command("pellbrook", "A ticket sale at its peak, with exports and audits beside it", 200, s)
 	cmd.Example = `  sluice bench pellbrook --scale 0.01 --sessions 2000 --rate 20000 --duration 60s
   sluice bench pellbrook --dsn postgres://me@127.0.0.1/test --search --duration 10s`
+	s.BindKills(cmd)
 	f := cmd.Flags()
 	f.Float64Var(&s.scale, "scale", 0.01, "size of the data; 1 is 200 million rows for each 64 shards")
 	f.IntVar(&s.exports, "exports", len(client.ExportForms), "exports that run in a loop, for each 64 shards")
@@ -85,5 +87,5 @@ func (s *scenario) Workload(ctx context.Context, env *drive.Env) (*drive.Workloa
 	if env.Process == 0 {
 		work.Beside = append(work.Beside, func(ctx context.Context) { sale.audit(ctx, s.auditEvery) })
 	}
-	return work, nil
+	return work, s.AddKills(work, env)
 }

@@ -30,7 +30,7 @@ func change(balances *micro.Balances, steps []drive.Step, run func(*client.Conn)
 type overload struct {
 	micro.Accounts
 	micro.Isolation
-	kills
+	drive.Kills
 	span, contested  int
 	interactive      bool
 	surge            float64
@@ -38,12 +38,12 @@ type overload struct {
 }
 
 func overloadCommand() *cobra.Command {
-	o := &overload{}
+	o := &overload{Kills: drive.Kills{CountPrepared: true}}
 	cmd := o.Command("overload", "Offer more conflicting transfers than the cluster can serve", 4000, o)
 	cmd.Example = `  sluice bench overload --contested 200 --rate 100000
   sluice bench overload --span 2 --rate 2000 --surge 30 --surge-from 5s --surge-until 15s`
 	o.Bind(cmd)
-	o.bind(cmd)
+	o.BindKills(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.span, "span", 8, "shards in each transfer, visited in random order")
 	f.IntVar(&o.contested, "contested", 0, "draw from only this many accounts of each shard; fewer make more conflicts")
@@ -79,7 +79,7 @@ func (o *overload) Workload(ctx context.Context, env *drive.Env) (*drive.Workloa
 		}
 		return 1
 	}
-	return work, errors.Join(err, o.addTo(work, env))
+	return work, errors.Join(err, o.AddKills(work, env))
 }
 
 func (o *overload) steps(random *rand.Rand, ids [][]int64) []drive.Step {

@@ -1,4 +1,4 @@
-package pressure
+package drive
 
 import (
 	"bufio"
@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
@@ -23,17 +22,22 @@ const (
 	settling = time.Second
 )
 
-// kills crashes nodes of a local cluster during a run, and watches the prepared transactions that they strand.
-type kills struct {
+// Kills crashes nodes of a local cluster during a run.
+type Kills struct {
+	// CountPrepared also watches the prepared transactions that they strand, which costs every primary some time.
+	CountPrepared bool
+
 	gatewayAt, primaryAt time.Duration
 }
 
-func (k *kills) bind(cmd *cobra.Command) {
+// BindKills adds the flags.
+func (k *Kills) BindKills(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&k.gatewayAt, "kill-gateway", 0, "kill the first gateway of the local cluster this long into the run; sluice up brings it back")
 	cmd.Flags().DurationVar(&k.primaryAt, "kill-primary", 0, "the same for the primary of its last shard, which needs three members")
 }
 
-func (k *kills) addTo(work *drive.Workload, env *drive.Env) error {
+// AddKills has the kills that the flags ask for happen beside the work.
+func (k *Kills) AddKills(work *Workload, env *Env) error {
 	switch {
 	case k.gatewayAt == 0 && k.primaryAt == 0:
 		return nil
@@ -41,7 +45,7 @@ func (k *kills) addTo(work *drive.Workload, env *drive.Env) error {
 		return errors.New("killing a node needs --dir, and one process")
 	}
 	work.Beside = append(work.Beside, func(ctx context.Context) {
-		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), gatewayAt: k.gatewayAt, primaryAt: k.primaryAt}
+		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), Kills: *k}
 		if err := w.run(); err != nil {
 			env.Wrong("killing a node: %v", err)
 		}
@@ -50,10 +54,10 @@ func (k *kills) addTo(work *drive.Workload, env *drive.Env) error {
 }
 
 type watch struct {
-	env                  *drive.Env
-	ctx                  context.Context
-	report               health.Report
-	gatewayAt, primaryAt time.Duration // zero once done
+	env    *Env
+	ctx    context.Context
+	report health.Report
+	Kills  // whose times are zero once done
 	// endOutage is set from the primary's kill until the failover has settled.
 	endOutage      func()
 	killed, served time.Time
@@ -65,22 +69,24 @@ func (w *watch) run() error {
 		switch {
 		case w.gatewayAt > 0 && at > w.gatewayAt:
 			w.gatewayAt = 0
-			if err := w.env.Local.Kill(w.env.Local.Nodes()[0].Name); err != nil {
+			if err := w.kill(w.env.Local.Nodes()[0].Name); err != nil {
 				return err
 			}
 		case w.primaryAt > 0 && at > w.primaryAt:
-			victim, ok := w.report.Primary(w.env.Layout.Shards - 1)
+			victim, ok := w.env.Local.Status(w.ctx).Primary(w.env.Layout.Shards - 1)
 			if !ok {
 				return errors.New("the last shard has no primary")
 			}
 			w.primaryAt, w.killed, w.endOutage = 0, time.Now(), w.env.Outage()
-			if err := w.env.Local.Kill(victim.Name); err != nil {
+			if err := w.kill(victim.Name); err != nil {
 				return err
 			}
 		case w.endOutage != nil:
 			w.followFailover()
 		}
-		w.countPrepared()
+		if w.CountPrepared {
+			w.countPrepared()
+		}
 	}
 	if !w.killed.IsZero() && w.served.IsZero() {
 		w.env.Miss("no new primary served before the run ended")
@@ -88,13 +94,18 @@ func (w *watch) run() error {
 	return nil
 }
 
+func (w *watch) kill(node string) error {
+	w.env.Note("killing %s", node)
+	return w.env.Local.Kill(node)
+}
+
 func (w *watch) followFailover() {
 	if w.served.IsZero() {
 		report := w.env.Local.Status(w.ctx)
-		if _, ok := report.Primary(w.env.Layout.Shards - 1); ok {
+		if next, ok := report.Primary(w.env.Layout.Shards - 1); ok {
+			w.env.Note("%s serves as primary", next.Name)
 			w.report, w.served = report, time.Now()
 			w.env.Observe("failover_ms", w.served.Sub(w.killed).Seconds()*1000)
-			w.env.Observe("in_doubt_after_failover_ms", 0)
 		}
 	} else if time.Since(w.served) > settling {
 		w.endOutage()
@@ -117,7 +128,9 @@ func (w *watch) countPrepared() {
 		switch {
 		case w.killed.IsZero():
 			w.env.Observe("in_doubt_before_failover", inDoubt)
-		case !w.served.IsZero() && inDoubt > 0:
+		case !w.served.IsZero() && inDoubt == 0:
+			w.env.Observe("in_doubt_after_failover_ms", 0)
+		case !w.served.IsZero():
 			w.env.Observe("in_doubt_after_failover_ms", asked.Sub(w.served).Seconds()*1000)
 		}
 	}
