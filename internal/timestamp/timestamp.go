@@ -31,6 +31,11 @@ func (t Timestamp) Next() Timestamp { return Timestamp{t.Tick, t.Counter + 1} }
 // retention and housekeeping; no guarantee rests on its accuracy.
 func (t Timestamp) Elapsed() time.Duration { return time.Duration(t.Tick) * time.Microsecond }
 
+// Earlier returns a timestamp from roughly d before t, or zero.
+func (t Timestamp) Earlier(d time.Duration) Timestamp {
+	return Timestamp{Tick: t.Tick - min(t.Tick, uint64(d.Microseconds()))}
+}
+
 func (t Timestamp) String() string { return fmt.Sprintf("%d.%d", t.Tick, t.Counter) }
 
 // Max returns the later of t and u.

@@ -4,6 +4,9 @@
 // lookup that finds none inserts a fence under the same unique key, so exactly
 // one of the two succeeds. Rows are purged only below the lowest watermark of
 // all shards, and no shard's watermark passes a transaction prepared there.
+//
+// Older commits move into packs, which take a tenth of the room and expire by an index. A lookup
+// can then put a fence under such a commit's key, so a pack always outranks a fence.
 package outcome
 
 import (
@@ -14,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -23,8 +27,9 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// purgePages is how much of the table one DELETE covers, to keep its transaction short.
-const purgePages = 1024
+// packsSQL gives the packs near id.session and id.seq.
+var packsSQL = fmt.Sprintf(`LATERAL (SELECT array_agg(first) AS firsts, array_agg(commits) AS commits FROM sluice.outcome_packs
+	WHERE session = id.session AND first > id.seq - %d AND first <= id.seq AND last >= id.seq) AS packs`, maxSpan)
 
 // QueueRecord queues the outcome row on the backend that is about to commit.
 // It fails with a unique violation if the id is fenced.
@@ -62,15 +67,36 @@ func (s *Store) Read(id txid.ID) (*commit.Outcome, error) {
 		FROM sluice.retention r LEFT JOIN sluice.outcomes o ON o.session = $1 AND o.seq = $2`,
 		int64(id.Session), int64(id.Seq), id.Issued,
 	).Scan(&found, &purged, &row.Fence, &row.N, &row.At.Tick, &row.At.Counter, &row.Rows)
-	switch {
+	if err != nil {
+		return nil, err
+	} else if !row.Fence {
+		return &row, nil
+	}
+	// A commit is packed before its row goes.
+	var near nearby
+	err = s.db.QueryRow(s.ctx, `SELECT $3::bigint < r.purged, packs.* FROM sluice.retention r, (VALUES ($1::bigint, $2::bigint)) AS id(session, seq), `+packsSQL,
+		int64(id.Session), int64(id.Seq), id.Issued).Scan(&purged, &near.firsts, &near.commits)
+	if err != nil && !predatesPacks(err) {
+		return nil, err
+	}
+	switch packed, err := near.find(id.Key); {
 	case err != nil:
 		return nil, err
+	case packed != nil:
+		return &commit.Outcome{N: packed.N, At: packed.at, Rows: shardwire.Rows(packed.result)}, nil
+	case purged: // a fence may have outlived a commit's pack
+		return nil, commit.ErrExpired
 	case found:
 		return &row, nil
-	case purged:
-		return nil, commit.ErrExpired
 	}
 	return nil, nil
+}
+
+// predatesPacks recognises the data of an earlier release, whose prepared transactions are resolved before it is upgraded.
+func predatesPacks(err error) bool {
+	const undefinedTable = "42P01"
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Code == undefinedTable
 }
 
 // Lookup answers for each id, after fencing those without a row if asked to.
@@ -96,36 +122,41 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 			return nil, err
 		}
 	}
-	// Another lookup's fence may not be replicated yet.
-	fenced := map[bool]shardwire.Finding{true: shardwire.FoundFence, false: shardwire.FoundNothing}[q.Fence]
-	// A commit's own age counts: a client that has been idle for long may not have read that its id was renewed.
+	// One snapshot shows the watermark, the rows and the packs.
 	rows, _ := s.db.Query(s.ctx, `
-		SELECT CASE WHEN o.attempt IS NOT NULL AND greatest(o.issued, id.issued) >= r.watermark THEN $6::integer
-		            WHEN o.attempt IS NOT NULL THEN $8::integer
-		            WHEN id.issued < r.watermark THEN $4::integer
-		            WHEN o.seq IS NOT NULL THEN $5::integer ELSE $7::integer END
-		FROM sluice.retention r, `+ids+`
-		LEFT JOIN LATERAL (SELECT * FROM sluice.outcomes WHERE session = id.session AND seq = id.seq LIMIT 1) o ON true
-		ORDER BY n`, sessions, seqs, issued,
-		shardwire.FoundExpired, fenced, shardwire.FoundCommit, shardwire.FoundNothing, shardwire.FoundOldCommit)
-	return pgx.CollectRows(rows, pgx.RowTo[shardwire.Finding])
+		SELECT r.watermark, o.issued, o.attempt IS NOT NULL, packs.* FROM sluice.retention r, `+ids+`
+		LEFT JOIN LATERAL (SELECT * FROM sluice.outcomes WHERE session = id.session AND seq = id.seq LIMIT 1) o ON true, `+packsSQL+`
+		ORDER BY n`, sessions, seqs, issued)
+	asked := q.IDs
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (shardwire.Finding, error) {
+		id := asked[0]
+		asked = asked[1:]
+		return findingFor(id, q.Fence, row)
+	})
 }
 
-// SetWatermark makes the watermark durable. Its commit also replicates every earlier COMMIT PREPARED.
-func (s *Store) SetWatermark(watermark uint32) error {
-	_, err := s.db.Exec(s.ctx, `UPDATE sluice.retention SET watermark = greatest(watermark, $1)`, watermark)
-	return err
-}
-
-// Purge deletes the rows issued before lowest, the lowest durable watermark of all shards.
-func (s *Store) Purge(lowest uint32) error {
-	var pages int64
-	err := s.db.QueryRow(s.ctx, `
-		UPDATE sluice.retention SET purged = greatest(purged, $1)
-		RETURNING pg_relation_size('sluice.outcomes') / current_setting('block_size')::bigint`, lowest).Scan(&pages)
-	for page := int64(0); err == nil && page < pages; page += purgePages {
-		_, err = s.db.Exec(s.ctx, `DELETE FROM sluice.outcomes WHERE ctid >= $1::text::tid AND ctid < $2::text::tid AND issued < $3`,
-			fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", page+purgePages), lowest)
+func findingFor(id txid.ID, fenced bool, row pgx.CollectableRow) (shardwire.Finding, error) {
+	var watermark uint32
+	var issued *uint32
+	var committed bool
+	var near nearby
+	if err := row.Scan(&watermark, &issued, &committed, &near.firsts, &near.commits); err != nil {
+		return 0, err
 	}
-	return err
+	packed, err := near.find(id.Key)
+	if packed != nil && !committed {
+		issued, committed = &packed.Issued, true
+	}
+	switch {
+	// A commit's own age counts: a client that has been idle for long may not have read that its id was renewed.
+	case committed && max(*issued, id.Issued) >= watermark:
+		return shardwire.FoundCommit, err
+	case committed:
+		return shardwire.FoundOldCommit, err
+	case id.Issued < watermark:
+		return shardwire.FoundExpired, err
+	case issued != nil && fenced: // another lookup's fence may not be replicated yet
+		return shardwire.FoundFence, err
+	}
+	return shardwire.FoundNothing, err
 }

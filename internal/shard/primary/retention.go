@@ -12,6 +12,8 @@ const (
 	purgesPerRetention = 24
 	// An id is announced some time before its transaction runs, so it lasts a little longer than promised.
 	retentionSlack = 16
+	// unpackedFor is how long a commit keeps a row of its own, by which listeners sort its notifications.
+	unpackedFor = 10 * time.Minute
 )
 
 // expireOutcomes raises this shard's watermark and purges below the lowest of all.
@@ -30,22 +32,29 @@ func (t *term) expire() error {
 		return nil
 	}
 	now, err := t.config.Oracle.Tick(t.ctx)
-	before := now.Elapsed() - t.config.Retention - t.config.Retention/retentionSlack
-	if err != nil || before < time.Second {
+	if err != nil {
 		return err
+	}
+	lowest, err := t.raiseWatermark(now.Elapsed() - t.config.Retention - t.config.Retention/retentionSlack)
+	if err != nil {
+		return err
+	}
+	return t.outcomes.Tidy(lowest, now.Earlier(min(unpackedFor, t.config.Retention/2)))
+}
+
+// raiseWatermark returns the lowest of all shards'.
+func (t *term) raiseWatermark(before time.Duration) (lowest uint32, err error) {
+	if before < time.Second {
+		return 0, nil
 	}
 	t.mu.Lock()
 	watermark := t.core.Ledger.RaiseWatermark(uint32(before / time.Second))
 	t.mu.Unlock()
 	if err := t.outcomes.SetWatermark(watermark); err != nil {
-		return err
+		return 0, err
 	}
 	if err := t.Log.Sync(t.ctx); err != nil {
-		return err
+		return 0, err
 	}
-	lowest, err := t.config.Topology.PublishWatermark(t.ctx, t.config.Shard, watermark)
-	if err != nil {
-		return err
-	}
-	return t.outcomes.Purge(lowest)
+	return t.config.Topology.PublishWatermark(t.ctx, t.config.Shard, watermark)
 }
