@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,8 +80,9 @@ func (n *notices) await() error {
 func (n *notices) read(visit func(name string)) error {
 	return n.raw.Control(func(fd uintptr) {
 		for {
-			size, _ := unix.Read(int(fd), n.buffer[:])
-			if size <= 0 {
+			// An ordinary call would wake Go's monitor thread for each answer.
+			size, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&n.buffer)), uintptr(len(n.buffer)))
+			if errno != 0 || size == 0 {
 				return
 			}
 			for rest := n.buffer[:size]; len(rest) > 0; {
