@@ -171,7 +171,7 @@ func (c *Catalog) ChangesCode(old *Catalog) bool {
 func (c *Catalog) Tables(f Footprint, ways Touch) (tables shardwire.Tables) {
 	for oid, touch := range f {
 		if touch&ways != 0 {
-			tables |= c.Roots(oid)
+			tables.Add(c.Roots(oid))
 		}
 	}
 	return tables
@@ -188,7 +188,7 @@ func (c *Catalog) Roots(oid uint32) (tables shardwire.Tables) {
 		tables = shardwire.Table(oid)
 	}
 	for _, parent := range r.OtherParents {
-		tables |= c.Roots(parent)
+		tables.Add(c.Roots(parent))
 	}
-	return tables | c.Roots(r.Parent)
+	return tables.With(c.Roots(r.Parent))
 }

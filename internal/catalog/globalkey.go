@@ -197,7 +197,7 @@ func (c *Catalog) SeizedOnOwnShard(f Footprint) (tables shardwire.Tables) {
 		r := c.relationByOID[oid]
 		allGlobal := r != nil && r.GlobalKeys != nil && len(r.GlobalKeys) == len(r.Unique)
 		if touch&Seizes != 0 && !allGlobal {
-			tables |= c.Roots(oid)
+			tables.Add(c.Roots(oid))
 		}
 	}
 	return tables

@@ -11,14 +11,10 @@ import (
 //
 // It covers all that the statement sets off: views, policies, defaults, triggers, functions and cascades.
 type Access struct {
-	// Proved says that Keys, the four sets of tables and Draws are complete. A statement
-	// that may take an advisory lock, or a table lock in stored code, is never Proved.
-	Proved bool
-	// Traceless says that the statement leaves nothing on its backend that outlasts the
-	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
-	Traceless, NoCode bool
-	// Shallow says that neither its code nor anything else that it sets off uses a table.
-	Shallow bool
+	Proof Proof
+	// Mode is the strongest in which it takes Locks. If that is on whole tables, as from LOCK TABLE or DDL, Keys is All.
+	Mode LockMode
+
 	// Blind says that no snapshot decides the result, nor what anything that it sets off does: INSERT of plain values,
 	// COPY FROM, DDL, LOCK, a call that only takes a lock, a step over gathered or locked rows. It counts without Proved too.
 	Blind bool
@@ -33,21 +29,16 @@ type Access struct {
 	Skips bool
 	// Settles says that it may run the checks that earlier statements have deferred, and so wait for the keys that those stored.
 	Settles bool
-	// Mild says that its Locks are all weaker than FOR UPDATE, and so let the checks of foreign keys through.
-	Mild bool
-	// Exclusive says that Locks are locks on whole tables, as from LOCK TABLE or DDL. Keys is then All.
-	Exclusive bool
-	// Lockless says that it takes no lock but by writing rows and checking foreign keys, and that Draws is right. It counts without Proved too.
-	Lockless bool
-	// Shares says that it keeps nobody from a whole table, and that Locks, Seizes and Removes are complete. It counts without Proved too.
-	Shares bool
+
+	// Traceless says that the statement leaves nothing on its backend that outlasts the
+	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
+	Traceless, NoCode bool
 	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Forgets says that currval and lastval must know only its own draws, since another shard may have drawn later than this one.
 	Forgets bool
 	// Folds says that a plan may hold a result that can change, so that none may be used again.
 	Folds bool
-
 	// Sifted says that it keeps away from the rows of other shards' keys, which a split leaves for a while.
 	Sifted bool
 	// Heard says that the client is to get its notices, although it is Privileged.
@@ -61,7 +52,7 @@ type Access struct {
 	Direct Tables `json:"-"`
 	// Writes has the tables in which it may insert, update or delete.
 	Writes Tables
-	// Locks has the tables in which it may lock rows without changing them: FOR UPDATE, FOR SHARE and their kin.
+	// Locks has those that it may lock in its Mode, or in which it may so lock rows without changing them.
 	Locks Tables
 	// Refers has the tables whose rows it may lock to check a foreign key.
 	Refers Tables
@@ -87,6 +78,34 @@ type Access struct {
 	Seized, Freed ColumnValues `json:"-"`
 }
 
+// Proof says how much of an Access is complete. Each kind includes those before it.
+type Proof byte
+
+const (
+	// Unproved may do anything that its Effect allows.
+	Unproved Proof = iota
+	// Shares keeps nobody from a whole table, and its Locks, Seizes and Removes are complete.
+	Shares
+	// Lockless takes no advisory lock, and no other that only PostgreSQL could tell of. Its Draws is right.
+	Lockless
+	// Proved has complete Keys and sets of tables. It locks whole tables only if its Mode says so.
+	Proved
+	// Shallow uses no table through its code, or through anything else that it sets off.
+	Shallow
+)
+
+// Shares reports whether a has that Proof or a better one.
+func (a *Access) Shares() bool { return a.Proof >= Shares }
+
+// Lockless reports whether a has that Proof or a better one.
+func (a *Access) Lockless() bool { return a.Proof >= Lockless }
+
+// Proved reports whether a has that Proof or a better one.
+func (a *Access) Proved() bool { return a.Proof >= Proved }
+
+// LocksTables reports whether a's Locks are on whole tables.
+func (a *Access) LocksTables() bool { return a.Mode.OnTable() }
+
 // ColumnValues confines some rows: in each column of which it lists values, each row has one of those.
 // A value is named as the Row of a key with only that column.
 type ColumnValues []Row
@@ -94,7 +113,7 @@ type ColumnValues []Row
 // Excludes reports whether no row fits both.
 func (v ColumnValues) Excludes(other ColumnValues) bool {
 	return slices.ContainsFunc(v, func(first Row) bool {
-		isShared := func(value Row) bool { return value.key() == first.key() && slices.Contains(other, value) }
+		isShared := func(value Row) bool { return value.Key() == first.Key() && slices.Contains(other, value) }
 		return slices.ContainsFunc(other, first.Differs) && !slices.ContainsFunc(v, isShared)
 	})
 }
@@ -116,26 +135,11 @@ func UniqueKeyOf(columns []string) UniqueKey {
 // RowOf names a row. The hash covers the table and the values. Values that the key takes as equal must give equal hashes.
 func RowOf(key UniqueKey, hash uint64) Row { return Row(hash<<uniqueKeyBits | uint64(key)) }
 
-func (r Row) key() UniqueKey { return UniqueKey(r & (1<<uniqueKeyBits - 1)) }
+// Key returns the unique key by which r is named.
+func (r Row) Key() UniqueKey { return UniqueKey(r & (1<<uniqueKeyBits - 1)) }
 
 // Differs reports whether r and other, if they are of one table, are surely two rows.
-func (r Row) Differs(other Row) bool { return r != other && r.key() == other.key() && r.key() != 0 }
-
-// Tables is a set of tables that may seem to hold more than was put in.
-type Tables uint64
-
-// AllTables holds every table.
-const AllTables = ^Tables(0)
-
-// Table returns the set of the table that has this OID on shard 0. In an Access,
-// a partition or an inheriting table goes by the root of its tree.
-func Table(oid uint32) Tables { return 1 << (oid % 61) }
-
-// Notifications stands for the table in which they wait for their listeners.
-const Notifications Tables = 1 << 61
-
-// UnknownTables stands for those that the gateway's catalog lacks: system tables, temporary ones, and any that DDL has just made.
-const UnknownTables Tables = 1 << 62
+func (r Row) Differs(other Row) bool { return r != other && r.Key() == other.Key() && r.Key() != 0 }
 
 // MaxKeys is the most key hashes that Keys lists.
 const MaxKeys = 256

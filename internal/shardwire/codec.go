@@ -2,6 +2,7 @@ package shardwire
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
@@ -34,7 +35,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendTableLocks(b, r.TableLocks)
 	b = appendNumbers(b, uint64(len(r.View.Seen)))
 	for i := range r.View.Seen {
-		b = appendAccess(b, &r.View.Seen[i])
+		b = appendAccess(b, &r.View.Seen[i], texts)
 	}
 	b = appendNumbers(b, uint64(len(r.Statements)))
 	for i := range r.Statements {
@@ -47,7 +48,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 		b = texts.Lend(appendNumbers(b, uint64(len(s.Bind))), s.Bind)
 		b = appendList(b, s.ParamTypes)
 		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options))
-		b = appendAccess(b, &s.Access)
+		b = appendAccess(b, &s.Access, texts)
 	}
 	return b
 }
@@ -76,44 +77,76 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.Turns = decodeList[Row](&d)
 	r.TableLocks = d.tableLocks()
 	for n := d.count(); n > 0 && !d.bad; n-- {
-		r.View.Seen = append(r.View.Seen, d.access())
+		r.View.Seen = append(r.View.Seen, Access{})
+		d.access(&r.View.Seen[len(r.View.Seen)-1], texts)
 	}
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.Statements = append(r.Statements, Statement{
 			SQL: d.known(texts), Bind: d.bytes(), ParamTypes: decodeList[uint32](&d),
-			Effect: Effect(d.number()), Options: Options(d.number()), Access: d.access(),
+			Effect: Effect(d.number()), Options: Options(d.number()),
 		})
+		d.access(&r.Statements[len(r.Statements)-1].Access, texts)
 	}
 	d.bad = d.bad || r.View.Mode > Bare || r.Then > Commit
 	return d.finish()
 }
 
-func (a *Access) bits() [21]*bool {
+func (a *Access) bits() [15]*bool {
 	return [...]*bool{
-		&a.Proved, &a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Probes, &a.Lockless,
-		&a.Keys.All, &a.Skips, &a.Exclusive, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Sifted, &a.Shallow, &a.Shares, &a.Mild,
-		&a.Heard, &a.Settles,
+		&a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Keys.All, &a.Sifted,
+		&a.Probes, &a.Skips, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Heard, &a.Settles,
 	}
 }
 
-func appendAccess(b []byte, a *Access) []byte {
-	bits := a.bits()
-	b = appendNumbers(b, pack(bits[:]), uint64(a.Reads), uint64(a.Writes), uint64(a.Locks), uint64(a.Refers), uint64(a.Seizes))
-	b = appendNumbers(b, uint64(a.Removes), uint64(a.Rekeys), uint64(a.Named), uint64(a.Steady), uint64(a.Direct), uint64(a.Row))
+func (a *Access) sets() [10]*Tables {
+	return [...]*Tables{&a.Reads, &a.Direct, &a.Writes, &a.Locks, &a.Refers, &a.Seizes, &a.Named, &a.Removes, &a.Rekeys, &a.Steady}
+}
+
+// appendAccess leaves out the sets of tables that are empty, and those that repeat the one before.
+func appendAccess(b []byte, a *Access, texts *link.Texts) []byte {
+	bits, sets := a.bits(), a.sets()
+	var present, fresh uint64
+	last := NoTables
+	for i, set := range sets {
+		if *set != NoTables {
+			present, fresh, last = present|1<<i, fresh|bit(*set != last)<<i, *set
+		}
+	}
+	b = appendNumbers(b, pack(bits[:]), uint64(a.Proof), uint64(a.Mode), uint64(a.Row), present, fresh)
+	for i, set := range sets {
+		if fresh>>i&1 != 0 {
+			b = appendKnown(b, string(*set), texts)
+		}
+	}
 	return appendList(appendList(appendList(appendList(b, a.Keys.Hashes), a.Parents), a.Seized), a.Freed)
 }
 
-func (d *decoder) access() Access {
-	packed := d.number()
-	a := Access{
-		Reads: Tables(d.number()), Writes: Tables(d.number()), Locks: Tables(d.number()), Refers: Tables(d.number()),
-		Seizes: Tables(d.number()), Removes: Tables(d.number()), Rekeys: Tables(d.number()), Named: Tables(d.number()),
-		Steady: Tables(d.number()), Direct: Tables(d.number()), Row: Row(d.number()), Keys: Keys{Hashes: decodeList[uint64](d)},
-		Parents: decodeList[Row](d), Seized: decodeList[Row](d), Freed: decodeList[Row](d),
-	}
+func (d *decoder) access(a *Access, texts link.Heard) {
 	bits := a.bits()
-	unpack(bits[:], packed)
-	return a
+	unpack(bits[:], d.number())
+	a.Proof, a.Mode, a.Row = Proof(d.number()), LockMode(d.number()), Row(d.number())
+	present, fresh, last := d.number(), d.number(), NoTables
+	for i, set := range a.sets() {
+		if fresh>>i&1 != 0 {
+			last = d.tables(texts)
+		}
+		if present>>i&1 != 0 {
+			*set = last
+		}
+	}
+	a.Keys.Hashes, a.Parents, a.Seized, a.Freed = decodeList[uint64](d), decodeList[Row](d), decodeList[Row](d), decodeList[Row](d)
+	d.bad = d.bad || a.Mode > ForKeyShare
+}
+
+// tables copies a set that has no number, since the ledger keeps it for longer than its message should last.
+func (d *decoder) tables(texts link.Heard) Tables {
+	numbered := len(d.rest) > 0 && d.rest[0] != 0
+	if text := d.known(texts); numbered {
+		return Tables(text)
+	} else if text != allBut {
+		return Tables(strings.Clone(text))
+	}
+	return AllTables
 }
 
 // Kind implements link.Message.

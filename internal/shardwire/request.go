@@ -272,25 +272,25 @@ func (s *Statement) Blind() bool { return s.Access.Blind || s.Options&Describe !
 
 // Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
 func (s *Statement) Pins() bool {
-	return s.Changes() && s.Access.LocksRow && s.Access.Proved && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
+	return s.Changes() && s.Access.LocksRow && s.Access.Proved() && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
 }
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
 func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode }
 
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.
-func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Proved && !s.Access.Lockless }
+func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Lockless() }
 
 // HidesKeys reports whether only PostgreSQL can tell in which tables s stores or frees unique keys.
-func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares && !s.Blind() }
+func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares() && !s.Blind() }
 
 // MayDraw reports whether s may call nextval or setval.
 func (s *Statement) MayDraw() bool { return s.Access.Draws || s.HidesLocks() && !s.Access.NoCode }
 
 // Turn returns the row for which s queues, or zero. A Blind statement that is
-// Exclusive, or not Proved, may name some other lock in place of a row.
+// on whole tables, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {
-	if a := &s.Access; s.Changes() && (a.LocksRow || a.Blind && (a.Exclusive || !a.Proved)) {
+	if a := &s.Access; s.Changes() && (a.LocksRow || a.Blind && (a.LocksTables() || !a.Proved())) {
 		return a.Row
 	}
 	return 0

@@ -15,7 +15,9 @@ var messages = []any{
 }
 
 // highest has the types whose larger values a decoder refuses.
-var highest = map[reflect.Type]uint64{reflect.TypeFor[Mode](): uint64(Bare), reflect.TypeFor[Then](): uint64(Commit)}
+var highest = map[reflect.Type]uint64{
+	reflect.TypeFor[Mode](): uint64(Bare), reflect.TypeFor[Then](): uint64(Commit), reflect.TypeFor[LockMode](): uint64(ForKeyShare),
+}
 
 // samples returns pointers to messages like this one. Each field is set in some, and any two fields differ in some.
 func samples(like any) (all []any) {

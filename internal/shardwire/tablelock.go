@@ -6,38 +6,6 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// LockMode is the mode of a lock on a whole table, by PostgreSQL's number for it.
-type LockMode byte
-
-// The first three are weak: statements take them to read, lock and write rows. Those from Share on are strong, and keep weak ones out.
-const (
-	AccessShare LockMode = 1 + iota
-	RowShare
-	RowExclusive
-	ShareUpdateExclusive
-	Share
-	ShareRowExclusive
-	Exclusive
-	AccessExclusive
-)
-
-// Weak reports whether m is one that ordinary statements take.
-func (m LockMode) Weak() bool { return AccessShare <= m && m <= RowExclusive }
-
-// Strong reports whether m keeps some weak mode out.
-func (m LockMode) Strong() bool { return m >= Share }
-
-// KeepsOut reports whether m conflicts with a weak mode.
-func (m LockMode) KeepsOut(weak LockMode) bool {
-	switch weak {
-	case AccessShare:
-		return m == AccessExclusive
-	case RowShare:
-		return m >= Exclusive
-	}
-	return weak == RowExclusive && m.Strong()
-}
-
 // TableLock is a lock that one PostgreSQL would keep until the transaction's end.
 type TableLock struct {
 	// Table is the relation's OID on shard 0.
@@ -71,7 +39,7 @@ type TableUse struct {
 
 // MayLockTables reports whether s runs code that may take strong locks, of which only PostgreSQL can tell.
 func (s *Statement) MayLockTables() bool {
-	return s.HidesLocks() && !s.Access.Shares && !s.Access.Blind && !s.Access.NoCode
+	return s.HidesLocks() && !s.Access.Shares() && !s.Access.Blind && !s.Access.NoCode
 }
 
 // Announces reports whether r only tells the shard of its attempt's strong locks.

@@ -6,12 +6,9 @@ var Harmless = Access{Traceless: true, NoCode: true, Sifted: true}
 
 // OnlyCatalogs returns a for a statement that reads no table but the catalogs. It then waits only for commits that may have changed those.
 func (a Access) OnlyCatalogs() Access {
-	a.Proved, a.Keys, a.Reads = true, Keys{All: true}, Catalogs
+	a.Proof, a.Keys, a.Reads = max(a.Proof, Proved), Keys{All: true}, Catalogs
 	return a
 }
-
-// Catalogs is written only by transactions that change the schema, and stands for no table of Table's.
-const Catalogs Tables = 1 << 63
 
 // Traces returns only what a says of the backend. It suits a helping statement that evaluates a part of a's.
 func (a Access) Traces() Access {

@@ -124,26 +124,26 @@ func (a *Auditor) check(query *plan.Query, locks []Lock) (err error) {
 			fail(lock, "is more than a read takes")
 		}
 		if lock.Table == "" || !strings.HasPrefix(lock.Mode, "Row") && lock.Mode != "AccessShareLock" {
-			if claim.Proved || claim.Lockless || claim.Shares && lock.Table != "" {
+			if claim.Lockless() || claim.Shares() && lock.Table != "" {
 				fail(lock, "would go unseen")
 			}
 			continue
 		}
 		table := a.root(lock)
 		// A write takes weaker locks on its own table too, as to find a row's partition. So does a foreign key's check.
-		own := claim.Writes | claim.Refers
-		covered := map[string]shardwire.Tables{"AccessShareLock": claim.Reads | own, "RowShareLock": claim.Locks | own, "RowExclusiveLock": claim.Writes}
-		if claim.Proved && covered[lock.Mode]&table == 0 {
+		own := claim.Writes.With(claim.Refers)
+		covered := map[string]shardwire.Tables{"AccessShareLock": claim.Reads.With(own), "RowShareLock": claim.Locks.With(own), "RowExclusiveLock": claim.Writes}
+		if claim.Proved() && !covered[lock.Mode].Meets(table) {
 			fail(lock, "is not covered")
 		}
-		if claim.Blind && own&table == 0 {
+		if claim.Blind && !own.Meets(table) {
 			fail(lock, "needs a snapshot")
 		}
-		if claim.Refers&table == 0 && read&table == 0 {
-			if claim.Pointed && read != 0 {
+		if !claim.Refers.Meets(table) && !read.Meets(table) {
+			if claim.Pointed && read != "" {
 				fail(lock, "is on a second table")
 			}
-			read |= table
+			read.Add(table)
 		}
 	}
 	return err

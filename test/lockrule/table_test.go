@@ -10,8 +10,6 @@ import (
 	"flag"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 var (
@@ -90,10 +88,11 @@ func TestDistributedTables(t *testing.T) { playTable(t, distributed, distributed
 func TestReferenceTables(t *testing.T)   { playTable(t, reference, distributed) }
 func TestOnlyPlainTables(t *testing.T)   { playTable(t, unspread, unspread) }
 
-// Once this fails, the table need no longer excuse actions for being vague.
 func TestLocksThatDoNotConflict(t *testing.T) {
 	f := onCluster(t, startCluster(t, unspread, 1), unspread, 0)
 	share := &action{sql: "LOCK @gate IN SHARE MODE"}
 	s := scenario{share, share, variant{repeatableRead, readsOther, beforeLock, inWrite}}
-	testcluster.KnownBug(t, "compatible-locks-restart", f.play(s, "COMMIT", noFault).locker.code == restart)
+	if err := f.play(s, "COMMIT", noFault).locker.err; err != nil {
+		t.Error(err)
+	}
 }

@@ -93,42 +93,46 @@ func (o *op) access() shardwire.Access {
 	if o.pointed() && o.verb != callCode && !o.step {
 		a.Row = shardwire.RowOf(1, o.row.hash())
 	}
-	a.Proved = !o.unproved && o.verb != lockAdvisory && o.verb != lockTable && o.verb != alter
-	a.Pointed = a.Proved && a.Row != 0
-	if a.Keys.All = !a.Proved || o.row.key == all; !a.Keys.All {
+	switch {
+	case !o.unproved && o.verb != lockAdvisory && !o.utility():
+		a.Proof = shardwire.Proved
+	case !o.utility() && !o.locksInCode():
+		a.Proof = shardwire.Shares
+	}
+	a.Pointed = a.Proved() && a.Row != 0
+	if a.Keys.All = !a.Proved() || o.row.key == all; !a.Keys.All {
 		a.Keys.Hashes = []uint64{mix(o.row.key)}
 	}
 	for _, part := range append([]*op{o}, o.body...) {
 		table := part.row.table.set()
 		if part.searches() {
-			a.Reads |= table
+			a.Reads.Add(table)
 		}
 		if part.writes() {
-			a.Writes |= table
+			a.Writes.Add(table)
 		}
 		if part.verb == lockRows {
-			a.Locks |= table
+			a.Locks.Add(table)
 		}
 	}
 	if o.parent != nil {
 		a.Refers = accounts.set()
 	}
-	a.LocksRow = a.Row != 0 && !a.Blind && a.Writes|a.Locks != 0
-	a.Lockless = a.Proved && a.Locks == 0
+	a.LocksRow = a.Row != 0 && !a.Blind && a.Writes.With(a.Locks) != ""
 	if table := o.row.table.set(); o.utility() && !o.unproved {
-		a.Proved, a.Exclusive, a.Locks = true, true, table
+		a.Proof, a.Mode, a.Locks = shardwire.Proved, o.mode.number(), table
 		if o.verb == alter {
-			a.Writes = table
+			a.Mode, a.Writes = shardwire.AccessExclusive, table
 		}
 	}
-	a.Shares, a.Uses = !o.utility() && !o.locksInCode(), o.uses()
+	a.Uses = o.uses()
 	return a
 }
 
 func (o *op) statement() attempt.Statement {
 	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
 	switch {
-	case o.verb == read, o.verb == callCode && s.Access.Writes|s.Access.Locks == 0 && !o.locksInCode():
+	case o.verb == read, o.verb == callCode && s.Access.Writes.With(s.Access.Locks) == "" && !o.locksInCode():
 		s.Effect = shardwire.Reads
 	case o.verb == callCode, o.utility():
 		s.Effect = shardwire.RunsCode

@@ -212,9 +212,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// No schedule has enough commits to fill the ledger's log, after which it goes by upper bounds.
+// No schedule has enough commits to fill the ledger's list of recent ones, after which it goes by its index.
 func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
-	shortLog := edit{ledgerDir + "log.go", "const logSize = 8192", "const logSize = 2"}
+	shortLog := edit{ledgerDir + "log.go", "const recentCommits = 2048", "const recentCommits = 2"}
 	if shortLog.source(t); !*long {
 		t.Skip("runs with -long")
 	}

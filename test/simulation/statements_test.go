@@ -277,14 +277,10 @@ func (b *branch) reportLocks() {
 		}
 		switch locks := b.Result.Locks; {
 		case l.on.table == advisory:
-			locks.Advisory = append(locks.Advisory, l.on.hash())
-		case l.on.key != all:
-		case l.mode == rowShare:
-			locks.Rows = true
-		case l.mode == rowExclusive:
-			b.Result.Drew = true
-		default:
-			locks.Tables, locks.Closed = true, shardwire.AllTables
+			locks.Advisory = append(locks.Advisory, commit.Advisory{Key: l.on.hash()})
+		case l.on.key == all:
+			locks.Tables[l.mode.number()].Add(l.on.table.set())
+			b.Result.Drew = b.Result.Drew || l.mode == rowExclusive
 		}
 	}
 }

@@ -50,13 +50,18 @@ func closing(w *world) (list []statement) {
 	return append(list, []statement{count, w.do(update, account(key))}[w.IntN(2):1+w.IntN(2)]...)
 }
 
-func (t table) oid() uint32 { return uint32(t) + 1 }
+const firstOID = 16384
 
-func tableOf(oid uint32) rowID { return wholeTable(table(oid - 1)) }
+func (t table) oid() uint32 { return uint32(t) + firstOID }
+
+func tableOf(oid uint32) rowID { return wholeTable(table(oid - firstOID)) }
+
+func (m mode) number() shardwire.LockMode {
+	return [...]shardwire.LockMode{shardwire.AccessShare, shardwire.RowShare, shardwire.RowExclusive, shardwire.Exclusive, shardwire.AccessExclusive}[m]
+}
 
 func (l lock) onWire() shardwire.TableLock {
-	modes := [...]shardwire.LockMode{shardwire.AccessShare, shardwire.RowShare, shardwire.RowExclusive, shardwire.Exclusive, shardwire.AccessExclusive}
-	return shardwire.TableLock{Table: l.on.table.oid(), Mode: modes[l.mode]}
+	return shardwire.TableLock{Table: l.on.table.oid(), Mode: l.mode.number()}
 }
 
 func (o *op) locksInCode() bool { return slices.ContainsFunc(o.body, (*op).utility) }

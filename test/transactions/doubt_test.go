@@ -3,9 +3,9 @@ package transactions
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"testing"
 
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -25,18 +25,14 @@ func (s *session) inDoubt(batch, participant string, check func()) {
 	check()
 }
 
-// createOther makes the table @t_other, which shards do not confuse with the given ones. They go by OIDs modulo 61.
+// createOther makes the table @t_other, which the name of a prepared transaction does not confuse with the given ones. That goes by OIDs modulo 61.
 func (s *session) createOther(tables ...string) {
 	for {
 		s.do("CREATE TABLE @t_other (k int PRIMARY KEY, n int)")
-		set := func(table string) shardwire.Tables {
-			return shardwire.Table(uint32(s.int("SELECT '" + table + "'::regclass::oid")))
+		shares := func(table string) bool {
+			return s.int("SELECT ('@t_other'::regclass::oid::int8 - '"+table+"'::regclass::oid::int8) % 61") == 0
 		}
-		var taken shardwire.Tables
-		for _, table := range tables {
-			taken |= set(table)
-		}
-		if set("@t_other")&taken == 0 {
+		if !slices.ContainsFunc(tables, shares) {
 			break
 		}
 		s.do("DROP TABLE @t_other")

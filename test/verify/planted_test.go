@@ -108,11 +108,11 @@ var plantedBugs = []plantedBug{{
 	"--shards 1 --faults damage-page --count 8 --duration 5m --bulk-mb 0", []history.Check{history.Recovery},
 }, {
 	"a read that draws is taken for a row lock",
-	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "(s.Access.LocksRow || s.Access.Draws) && s.Access.Proved",
+	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved()", "(s.Access.LocksRow || s.Access.Draws) && s.Access.Proved()",
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"a read that notifies is taken for a row lock",
-	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved", "(s.Access.LocksRow || s.Access.Writes&Notifications != 0) && s.Access.Proved",
+	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved()", "(s.Access.LocksRow || s.Access.Writes.Meets(Notifications)) && s.Access.Proved()",
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"an insert needs no snapshot, whatever its triggers read",
@@ -205,11 +205,11 @@ var plantedBugs = []plantedBug{{
 	twoShards + "--bulk-mb 4", []history.Check{history.Rows},
 }, {
 	"a snapshot may lack the commit of a lock's last holder",
-	"internal/shard/commit/log.go", "if t.targets()|t.Refers == 0 && len(advisory) == 0 {", "if true {",
+	"internal/shard/commit/log.go", "if !t.takesLocks() && len(advisory) == 0 {", "if true {",
 	twoShards, []history.Check{history.LockRule},
 }, {
 	"a snapshot may lack the commit of an advisory lock's last holder",
-	"internal/shard/commit/log.go", " || e.heldAdvisory(advisory)", "",
+	"internal/shard/commit/log.go", "; e.heldAdvisory(advisory) {", "; false {",
 	twoShards, []history.Check{history.LockRule},
 }, {
 	"a migration goes on with the snapshot from before its lock",
@@ -225,7 +225,7 @@ var plantedBugs = []plantedBug{{
 	threeShards, []history.Check{history.RealTime},
 }, {
 	"a statement takes a shard's own snapshot with no gate",
-	"internal/shard/commit/see.go", "return p.sees() && p.Reads != 0", "return false",
+	"internal/shard/commit/see.go", `return p.sees() && p.Reads != ""`, "return false",
 	threeShards, []history.Check{history.TornSum},
 }, {
 	"a write that reads does not wait for a commit that has its timestamp",

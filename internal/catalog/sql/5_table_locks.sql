@@ -12,6 +12,23 @@ BEGIN
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
 END $$;
 
+-- The OIDs by which gateways' claims may know a locked relation: its own and its ancestors'. It is null if they cannot be told, as
+-- for one that has just been dropped or renamed. A relation that no claim names gets a number that stands for it on this shard.
+CREATE FUNCTION sluice.claimed_as(relation oid) RETURNS bytea LANGUAGE plpgsql STABLE STRICT :PRIVILEGED SET enable_seqscan = off AS $$
+DECLARE
+  claimed bytea;
+BEGIN
+  IF (SELECT relkind NOT IN ('r', 'p', 'v', 'm', 'f') OR relnamespace = 'sluice'::regnamespace FROM pg_class WHERE oid = relation) THEN
+    RETURN int4send(relation::integer # (1 << 31));
+  END IF;
+  WITH RECURSIVE tree (member) AS (SELECT relation UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member)
+  SELECT CASE WHEN every(key IS NOT NULL) THEN string_agg(oidsend(substr(key, 2)::oid), '') END INTO claimed FROM tree, LATERAL (
+    SELECT (SELECT (SELECT key FROM sluice.objects WHERE key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default"
+        AND description ->> 'Schema' = (SELECT nspname::text COLLATE "default" FROM pg_namespace WHERE oid = relnamespace) LIMIT 1)
+      FROM pg_class WHERE oid = member) AS key OFFSET 0) AS described;
+  RETURN claimed;
+END $$;
+
 -- Locks those of the relations that are tables, and still exist. Code can lock a view only together with its tables.
 CREATE FUNCTION sluice.lock_common(relations oid[], mode text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

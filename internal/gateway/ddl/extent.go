@@ -16,8 +16,8 @@ import (
 // all its writers count as earlier holders of the locks. DDL on ordinary tables says instead which tables it concerns.
 
 // onTables returns the Access of a statement that locks and changes whole tables, and needs no snapshot.
-func onTables(locks, writes shardwire.Tables) shardwire.Access {
-	return shardwire.Access{Proved: true, Blind: true, Exclusive: true, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
+func onTables(locks shardwire.Tables, mode shardwire.LockMode, writes shardwire.Tables) shardwire.Access {
+	return shardwire.Access{Proof: shardwire.Proved, Blind: true, Mode: mode, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
 }
 
 // claiming returns the client's code with the claims of row locks that PostgreSQL's list of locks does not show.
@@ -26,9 +26,7 @@ func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	s := c.own()
 	s.Access.Uses, s.Access.Settles = u.Footprint.Uses(nil), u.SetsConstraints
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
-	if c.before.Tables(u.Footprint, catalog.Locks) != 0 {
-		s.Access.Locks = shardwire.AllTables
-	}
+	s.Access.Locks = tables(catalog.Locks)
 	return s
 }
 
@@ -89,8 +87,9 @@ func (c *change) declareExtent() error {
 func (c *change) extent() (shardwire.Access, bool) {
 	var locks, writes shardwire.Tables
 	var concerned []*catalog.Relation
+	mode := shardwire.Share
 	for _, l := range c.took {
-		locks |= shardwire.Table(l.OID)
+		locks, mode = locks.With(shardwire.Table(l.OID)), max(mode, lockModes[l.Mode])
 		concerned = append(concerned, c.before.RelationByOID(l.OID))
 	}
 	if named := c.relation(cmp.Or(c.Tree.GetAlterTableStmt().GetRelation(), c.Tree.GetRenameStmt().GetRelation())); named != nil {
@@ -127,9 +126,9 @@ func (c *change) extent() (shardwire.Access, bool) {
 		if !standsApart(r) && !c.isUnusedView(r) || c.mayRunCode(r) {
 			return shardwire.Access{}, false
 		}
-		writes |= shardwire.Table(r.OID)
+		writes.Add(shardwire.Table(r.OID))
 	}
-	return onTables(locks, writes), true
+	return onTables(locks, mode, writes), true
 }
 
 // isUnusedView reports whether r is a view that the statement has made, and that no code can come to use.

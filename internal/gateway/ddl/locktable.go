@@ -43,19 +43,16 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 
 // lockAccess returns the Access of LOCK TABLE.
 func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
-	access := onTables(0, 0)
+	access, locked := onTables("", shardwire.LockMode(s.Mode), ""), c.lockedBy(s)
 	access.Traceless, access.NoCode = true, true
-	if s.Mode == accessShareMode {
-		read := c.lockedBy(s)
-		access.Reads, access.Uses = c.before.Tables(read, catalog.Reads), read.Uses(read)
-		return access
-	}
-	for _, name := range s.Relations {
-		if r := c.relation(name.GetRangeVar()); r != nil && standsApart(r) {
-			access.Locks |= shardwire.Table(r.OID)
-		} else {
-			access.Locks = shardwire.AllTables
-		}
+	tables := c.before.Tables(locked, catalog.Reads)
+	switch {
+	case s.Mode == accessShareMode:
+		access.Reads, access.Uses = tables, locked.Uses(locked)
+	case slices.ContainsFunc(s.Relations, func(name *pg.Node) bool { return c.relation(name.GetRangeVar()) == nil }):
+		access.Locks = shardwire.AllTables
+	default:
+		access.Locks = tables
 	}
 	return access
 }

@@ -22,12 +22,12 @@ func (c *change) checkLookups() error {
 	}
 	var filled, read shardwire.Tables
 	note := func(r *catalog.Relation, footprint catalog.Footprint, anyTable bool) {
-		if filled |= c.after.Roots(r.OID); anyTable {
+		if filled.Add(c.after.Roots(r.OID)); anyTable {
 			read = shardwire.AllTables
 		}
 		for oid, touch := range footprint {
 			if touch&catalog.Reads != 0 {
-				read |= c.after.Roots(oid)
+				read.Add(c.after.Roots(oid))
 			}
 		}
 	}
@@ -38,7 +38,7 @@ func (c *change) checkLookups() error {
 			note(r, u.Footprint, u.AnyTable || f.opaque || f.unknown && !f.constant)
 		}
 		old := c.before.RelationByOID(r.OID)
-		if old == nil || old.Fingerprint == r.Fingerprint && tests.validated&c.after.Roots(r.OID) == 0 {
+		if old == nil || old.Fingerprint == r.Fingerprint && !tests.validated.Meets(c.after.Roots(r.OID)) {
 			continue
 		}
 		for _, oid := range r.Computes { // of checks and indexes
@@ -48,11 +48,11 @@ func (c *change) checkLookups() error {
 			}
 		}
 	}
-	if read == 0 {
+	if read == "" {
 		return nil
 	}
 	check := sql("SELECT")
-	check.Access = onTables(filled, 0)
+	check.Access = onTables(filled, shardwire.AccessExclusive, "")
 	check.Access.Steady = read
 	return c.do(c.all(), check)
 }
@@ -79,7 +79,7 @@ func (c *change) rowTests() (tests rowTests) {
 			switch n.GetAlterTableCmd().GetSubtype() {
 			case pg.AlterTableType_AT_ValidateConstraint:
 				for _, r := range c.after.Named(s.Stmt.GetAlterTableStmt().GetRelation().GetRelname()) {
-					tests.validated |= c.after.Roots(r.OID)
+					tests.validated.Add(c.after.Roots(r.OID))
 				}
 				tests.code = true
 			case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_AttachPartition:

@@ -66,8 +66,8 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 	}
 	if lock := c.Tree.GetLockStmt(); lock != nil {
 		s.Access = c.lockAccess(lock)
-	} else if c.narrow && !s.Access.Proved {
-		s.Access.Proved, s.Access.Exclusive, s.Access.Keys.All, s.Access.Draws = true, true, true, true
+	} else if c.narrow && !s.Access.Proved() {
+		s.Access.Proof, s.Access.Mode, s.Access.Keys.All, s.Access.Draws = shardwire.Proved, shardwire.AccessExclusive, true, true
 	}
 	if shard != 0 && len(s.ParamTypes) > 0 {
 		types := make([]uint32, len(s.ParamTypes))

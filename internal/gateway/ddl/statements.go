@@ -100,7 +100,10 @@ func (c *change) runPlain(u catalog.Usage) error {
 	c.Txn.Record()
 	part := c.part(c.claiming(u), 0, false)
 	// Or the lock rule would turn its errors into restarts whenever anyone writes on shard 0.
-	part.Access.Shares, part.Access.Forgets = !u.Excludes && !u.AnyTable, u.RecallsShared
+	if !u.Excludes && !u.AnyTable {
+		part.Access.Proof = shardwire.Shares
+	}
+	part.Access.Forgets = u.RecallsShared
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
 		return err

@@ -15,10 +15,10 @@ func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
 		access.Keys.All = access.Keys.All || step.AnyKey
 		if !access.Blind && r.env.txn.ReadsCommitted() { // commits are held back on what later steps read
-			access.Reads &^= step.Unread
+			access.Reads = access.Reads.Without(step.Unread)
 		}
 		if step.Effect == shardwire.Reads {
-			access.Writes, access.Locks, access.Refers = 0, 0, 0
+			access.Writes, access.Locks, access.Refers = "", "", ""
 		}
 		return access
 	}

@@ -63,7 +63,7 @@ func (c *copyIn) lockTable() error {
 	}
 	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
-	access.Blind, access.Steady = true, 0
+	access.Blind, access.Steady = true, ""
 	for _, s := range []shardwire.Statement{
 		{SQL: "INSERT INTO " + c.relation.QualifiedName() + " DEFAULT VALUES", Options: shardwire.Describe},
 		{SQL: "SELECT WHERE false"}, // a description alone begins no transaction

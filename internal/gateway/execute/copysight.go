@@ -82,7 +82,7 @@ func (c *copyIn) beginStep(more bool) (sent func()) {
 func (c *copyIn) step(s shardwire.Statement, args []argument, results pgwire.Formats, use func(row [][]byte)) error {
 	defer c.beginStep(true)()
 	s.Effect, s.Access = c.plan.Effect, c.plan.Access
-	s.Access.Steady = 0 // the copies all get these values
+	s.Access.Steady = "" // the copies all get these values
 	return c.ask(s, args, results, use)
 }
 
@@ -109,7 +109,7 @@ func (c *copyIn) closeDefaults() error {
 // onBranch returns a statement that uses no table, and yet runs on the transaction's own backend.
 func onBranch(sql string) shardwire.Statement {
 	access := shardwire.Harmless
-	access.Blind, access.Proved, access.Lockless, access.Shallow = true, true, true, true
+	access.Blind, access.Proof = true, shardwire.Shallow
 	return shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once}
 }
 

@@ -156,7 +156,7 @@ func (x *explainer) askPlans(shown explained, executes bool) error {
 		if !x.query.StoresEarly {
 			part.Effect = min(part.Effect, shardwire.Writes)
 		}
-		part.Access.Row, part.Access.Steady, part.Access.Blind, part.Access.Sifted = 0, 0, true, true
+		part.Access.Row, part.Access.Steady, part.Access.Blind, part.Access.Sifted = 0, "", true, true
 	}
 	err := r.send(txn.Batch{More: true})
 	plans := make([]shardPlan, len(r.parts))

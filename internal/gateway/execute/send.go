@@ -152,7 +152,7 @@ func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byt
 }
 
 func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) ([]byte, error) {
-	statement.Access.Blind, statement.Access.Lockless = true, true
+	statement.Access.Blind, statement.Access.Proof = true, max(statement.Access.Proof, shardwire.Lockless)
 	messages, err := e.exchange(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ func (j *job) draws() bool { return !j.numbered && accessOf(j.statement.Plan).Dr
 // maySeeSequence reports whether a statement may read a sequence, also through PostgreSQL's own views and functions.
 func (r *Run) maySeeSequence(j *job) bool {
 	q, ok := j.statement.Plan.Statement.(*plan.Query)
-	if !ok || !q.Access.Proved || q.Access.Recalls || q.Access.Reads&shardwire.UnknownTables != 0 || len(r.env.Catalog.Temporary) > 0 {
+	if !ok || !q.Access.Proved() || q.Access.Recalls || q.Access.Reads.Meets(shardwire.UnknownTables) || len(r.env.Catalog.Temporary) > 0 {
 		return true
 	}
 	return q.Command != "INSERT" && len(q.Relations) == 0 || slices.ContainsFunc(q.Reached, func(oid uint32) bool {

@@ -143,6 +143,6 @@ func (c *Checker) readPage(messages []byte) (page []note, more bool, err error) 
 func call(shard int, function string, args ...string) txn.Statement {
 	s := catalog.Privileged(function, args...)
 	s.Effect = shardwire.Writes
-	s.Access = shardwire.Access{Proved: true, Blind: true, Traceless: true, NoCode: true, Shallow: true, Lockless: true, Shares: true}
+	s.Access = shardwire.Access{Proof: shardwire.Shallow, Blind: true, Traceless: true, NoCode: true}
 	return txn.Statement{Statement: s, Shard: shard}
 }

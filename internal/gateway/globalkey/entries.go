@@ -89,7 +89,7 @@ func (c *Checker) part(ch *change, function string) txn.Statement {
 		// Like the check of a foreign key, it has to wait for the commit that adds what it looks for.
 		s.Access.Removes, s.Access.Refers = locks, table
 	}
-	s.Access.Writes, s.Access.Keys = table|locks, keys
+	s.Access.Writes, s.Access.Keys = table.With(locks), keys
 	return s
 }
 

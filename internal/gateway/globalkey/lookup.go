@@ -72,7 +72,7 @@ type Entry struct {
 // Find returns the part that reads an entry by the statement's snapshot. ReadEntry takes its messages.
 func Find(cat *catalog.Catalog, k catalog.TableKey, d Digest) txn.Statement {
 	s := catalog.Privileged("find_key", k.ID, string(d))
-	s.Access = shardwire.Access{Proved: true, Traceless: true, NoCode: true, Shallow: true, Lockless: true, Shares: true, Sifted: true}
+	s.Access = shardwire.Access{Proof: shardwire.Shallow, Traceless: true, NoCode: true, Sifted: true}
 	s.Access.Reads, s.Access.Keys.Hashes = cat.Roots(k.Table.OID), []uint64{d.hash()}
 	return txn.Statement{Statement: s, Shard: cat.Ranges.Shard(d.hash())}
 }

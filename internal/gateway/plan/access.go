@@ -186,7 +186,7 @@ func (a *analysis) reached(named []uint32) []uint32 {
 // tablesAccess returns what follows from the statement's reach alone.
 func (a *analysis) tablesAccess() shardwire.Access {
 	r := a.reach
-	access := shardwire.Access{Proved: !r.Unbounded, Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
+	access := shardwire.Access{Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
 		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes, catalog.Rekeys: &access.Rekeys,
@@ -195,18 +195,38 @@ func (a *analysis) tablesAccess() shardwire.Access {
 		*tables = a.catalog.Tables(r.footprint, way)
 	}
 	if !r.AnyTable {
-		access.Direct = access.Reads &^ a.catalog.Tables(r.indirect, catalog.Reads)
+		access.Direct = access.Reads.Without(a.catalog.Tables(r.indirect, catalog.Reads))
 	}
 	if !r.Code { // which would go on before the entries are written
 		access.Seizes = a.catalog.SeizedOnOwnShard(r.footprint)
 	}
 	if r.Notifies {
-		access.Writes |= shardwire.Notifications
+		access.Writes.Add(shardwire.Notifications)
 	}
 	access.Forgets = r.RecallsShared
-	access.Lockless = !r.Holds && access.Locks == 0 && !r.AnyTable
-	access.Shallow = access.Proved && !r.further
-	access.Shares = !r.Excludes && !r.AnyTable
-	access.Uses = a.uses()
+	access.Proof, access.Uses = r.proof(access.Locks), a.uses()
 	return access
+}
+
+// proof takes the tables in which rows may be locked.
+func (r *reach) proof(locks shardwire.Tables) shardwire.Proof {
+	switch {
+	case r.Excludes || r.AnyTable:
+		return shardwire.Unproved
+	case r.Holds:
+		return shardwire.Shares
+	case r.Unbounded:
+		return unproved(locks)
+	case r.further:
+		return shardwire.Proved
+	}
+	return shardwire.Shallow
+}
+
+// unproved returns the Proof of a statement that may use more than it lists, and locks nothing but rows in these tables.
+func unproved(locks shardwire.Tables) shardwire.Proof {
+	if locks != "" {
+		return shardwire.Shares
+	}
+	return shardwire.Lockless
 }

@@ -57,8 +57,8 @@ func showAccess(c *catalog.Catalog, q *Query) string {
 	a := q.Access
 	var words []string
 	for word, present := range map[string]bool{
-		"unproved": !a.Proved, "traces": !a.Traceless, "code": !a.NoCode, "blind": a.Blind, "pointed": a.Pointed, "skips": a.Skips,
-		"locking": !a.Lockless, "draws": a.Draws, "recalls": a.Recalls, "anykey": a.Keys.All, "row": q.Row != nil,
+		"unproved": !a.Proved(), "traces": !a.Traceless, "code": !a.NoCode, "blind": a.Blind, "pointed": a.Pointed, "skips": a.Skips,
+		"locking": !a.Lockless() || a.Locks != "", "draws": a.Draws, "recalls": a.Recalls, "anykey": a.Keys.All, "row": q.Row != nil,
 	} {
 		if present {
 			words = append(words, word)
@@ -66,7 +66,7 @@ func showAccess(c *catalog.Catalog, q *Query) string {
 	}
 	for way, tables := range map[string]shardwire.Tables{"reads:": a.Reads, "writes:": a.Writes, "locks:": a.Locks, "refers:": a.Refers} {
 		for _, r := range c.Relations() {
-			if tables&shardwire.Table(r.OID) != 0 {
+			if tables.Has(r.OID) {
 				words = append(words, way+r.Name)
 			}
 		}

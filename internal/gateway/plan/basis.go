@@ -55,11 +55,11 @@ func (b *Basis) WrittenBy(cat *catalog.Catalog, p *Plan) bool {
 
 func (b *Basis) writtenWith(cat *catalog.Catalog, access *shardwire.Access, reached []uint32) bool {
 	writes := access.Writes
-	if !access.Proved && !access.Shares {
+	if !access.Shares() {
 		writes = shardwire.AllTables
 	}
-	return b.Temporary && writes&shardwire.UnknownTables != 0 ||
-		slices.ContainsFunc(b.Tables, func(oid uint32) bool { return writes&cat.Roots(oid) != 0 && slices.Contains(reached, oid) })
+	return b.Temporary && writes.Meets(shardwire.UnknownTables) ||
+		slices.ContainsFunc(b.Tables, func(oid uint32) bool { return writes.Meets(cat.Roots(oid)) && slices.Contains(reached, oid) })
 }
 
 func (b *Basis) writtenByDDL(cat *catalog.Catalog, statement *pg.Node) bool {

@@ -22,7 +22,7 @@ import (
 // access returns the statement's Access, and the row that it names.
 func (a *analysis) access() (shardwire.Access, *Turn) {
 	access := a.tablesAccess()
-	access.Keys.All = a.roams() || !access.Proved
+	access.Keys.All = a.roams() || !access.Proved()
 	for _, table := range a.bound.Tables {
 		if table.Relation != nil {
 			continue
@@ -30,7 +30,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 		if t := a.catalog.TemporaryTable(table.Table.GetSchemaname(), table.Table.GetRelname()); t != nil {
 			useTemporary(&access, t, table == table.Query.Target)
 		} else {
-			access.Reads |= shardwire.UnknownTables
+			access.Reads.Add(shardwire.UnknownTables)
 		}
 	}
 	for _, q := range a.bound.Queries {
@@ -38,7 +38,9 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 			return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
 		})
 	}
-	access.Blind, access.Mild = a.blind(), access.Locks != 0 && a.locksMildly()
+	if access.Blind = a.blind(); access.Locks != "" {
+		access.Mode = a.lockMode()
+	}
 	if lock := a.advisoryKey(); lock != nil {
 		access.LocksRow = true
 		return access, lock
@@ -46,7 +48,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	table, row := a.namedRow()
 	if row != nil {
 		access.LocksRow = table.Locked || table == a.bound.Root.Target
-		access.Pointed = access.Proved && a.staysOnRow(row)
+		access.Pointed = access.Proved() && a.staysOnRow(row)
 		access.Probes = a.probes(row)
 	}
 	return access, row
@@ -55,22 +57,39 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 // useTemporary widens an Access by a temporary table. Nobody else can change that, so reading it counts for nothing.
 // The statement still runs on the branch, which gets all statements once it has made the table.
 func useTemporary(access *shardwire.Access, t *catalog.TemporaryTable, writes bool) {
-	access.Keys.All, access.Traceless, access.Proved = true, false, access.Proved && t.Plain
+	access.Keys.All, access.Traceless = true, false
+	if !t.Plain {
+		access.Proof = min(access.Proof, unproved(access.Locks))
+	}
 	if writes {
-		access.Writes |= shardwire.UnknownTables
+		access.Writes.Add(shardwire.UnknownTables)
 		access.Draws = access.Draws || t.Draws
 	}
 }
 
-// locksMildly reports whether the statement takes only the locks that it spells out, and none of them FOR UPDATE.
-func (a *analysis) locksMildly() bool {
-	return !a.modifies && !a.reach.Code && !a.reach.further && !tree.Any(a.node, isForUpdate)
+// lockMode returns the strongest lock that the statement may take on a row which it does not change.
+func (a *analysis) lockMode() shardwire.LockMode {
+	var strongest pg.LockClauseStrength
+	tree.Walk(a.node, func(n *pg.Node) bool {
+		strongest = max(strongest, n.GetLockingClause().GetStrength())
+		return true
+	})
+	switch spelledOut := !a.modifies && !a.reach.Code && !a.reach.further; {
+	case !spelledOut:
+	case strongest == pg.LockClauseStrength_LCS_FORKEYSHARE:
+		return shardwire.ForKeyShare
+	case strongest == pg.LockClauseStrength_LCS_FORSHARE:
+		return shardwire.ForShare
+	case strongest == pg.LockClauseStrength_LCS_FORNOKEYUPDATE:
+		return shardwire.ForNoKeyUpdate
+	}
+	return shardwire.ForUpdate
 }
 
 // copyAccess is access for COPY FROM.
 func (a *analysis) copyAccess(r *catalog.Relation) shardwire.Access {
 	access := a.tablesAccess()
-	access.Keys.All, access.Blind = true, access.Proved && !a.reach.searches
+	access.Keys.All, access.Blind = true, access.Proved() && !a.reach.searches
 	if r.Kind == catalog.Reference {
 		access.Steady = a.steady()
 	}
@@ -80,7 +99,7 @@ func (a *analysis) copyAccess(r *catalog.Relation) shardwire.Access {
 // temporaryCopyAccess is copyAccess for a temporary table.
 func (a *analysis) temporaryCopyAccess(t *catalog.TemporaryTable) shardwire.Access {
 	access := a.tablesAccess()
-	if useTemporary(&access, t, true); !access.Proved {
+	if useTemporary(&access, t, true); !access.Proved() {
 		return shardwire.Access{}
 	}
 	return access
@@ -108,8 +127,8 @@ func (a *analysis) blindByLocks(bound *scope.Statement) bool {
 func (a *analysis) exempt(step *physical.Step, bound *scope.Statement, byLocks bool) {
 	part := a.part(bound, nil)
 	step.Blind = byLocks && a.blindByLocks(bound) || part.blind()
-	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved && all.Proved {
-		step.Unread = all.Reads &^ own.Reads
+	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved() && all.Proved() {
+		step.Unread = all.Reads.Without(own.Reads)
 	}
 	for _, q := range bound.Queries {
 		// The step's Route has the keys that rows had.
@@ -125,7 +144,7 @@ func (a *analysis) steady() (tables shardwire.Tables) {
 	for oid, touch := range a.reach.footprint {
 		r := a.catalog.RelationByOID(oid)
 		if a.reach.Code && a.catalog.Shards > 1 && touch&catalog.Reads != 0 && r != nil && r.Kind == catalog.Reference {
-			tables |= a.catalog.Roots(oid)
+			tables.Add(a.catalog.Roots(oid))
 		}
 	}
 	return tables

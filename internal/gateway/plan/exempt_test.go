@@ -46,7 +46,7 @@ func TestQueryGivenAsTextNeedsASnapshot(t *testing.T) {
 
 // Listeners' reads wait only for the commits that claim to have written something.
 func TestNotificationIsAWrite(t *testing.T) {
-	if a := statementOf(t, "SELECT pg_notify('a', 'b')").Access; a.Proved && a.Writes == 0 {
+	if a := statementOf(t, "SELECT pg_notify('a', 'b')").Access; a.Proved() && a.Writes == "" {
 		t.Errorf("it claims %+v", a)
 	}
 }

@@ -204,7 +204,7 @@ func (a *analysis) locks() (tables shardwire.Tables) {
 	}
 	for _, t := range a.bound.Tables {
 		if t.Key() != nil && (t.Locked || t == t.Query.Target && t.Query.Write.GetInsertStmt() == nil) {
-			tables |= shardwire.Table(a.root(t.Relation).OID)
+			tables.Add(shardwire.Table(a.root(t.Relation).OID))
 		}
 	}
 	return tables

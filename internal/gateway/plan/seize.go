@@ -36,16 +36,16 @@ func writeOf(statement *pg.Node) routine.Table {
 func (a *analysis) namedKeys() (named shardwire.Tables, seized, freed []*Turn) {
 	q := a.bound.Root
 	if len(a.bound.Tables) != 1 || q.Target == nil || q.Target.Relation == nil || q.Write.GetMergeStmt() != nil {
-		return 0, nil, nil
+		return "", nil, nil
 	}
 	r, write := q.Target.Relation, writeOf(q.Write)
 	if r.Parent != 0 { // its rows have other names by way of the parent
-		return 0, nil, nil
+		return "", nil, nil
 	}
 	if write.Inserted && a.catalog.KeyTouch(r, write)&catalog.Removes != 0 { // an upsert may change the keys of a row that it does not name
-		return 0, nil, nil
+		return "", nil, nil
 	}
-	named = a.catalog.Roots(r.OID) &^ a.catalog.Tables(a.reach.setOff, catalog.Seizes|catalog.Removes)
+	named = a.catalog.Roots(r.OID).Without(a.catalog.Tables(a.reach.setOff, catalog.Seizes|catalog.Removes))
 	keys, stored := a.catalog.SeizedKeys(r, write), a.storedRows(q)
 	var matched []map[string]physical.Key
 	if a.catalog.KeyTouch(r, write)&catalog.Removes != 0 {

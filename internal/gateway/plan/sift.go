@@ -23,7 +23,7 @@ func (q *Query) KeepsKeys() bool {
 
 // keepsKeys is that of a Query. Each row goes to its own key's shard.
 func (in *CopyIn) keepsKeys() bool {
-	return in.Access.Shares && !triggersChangeKeys(in.catalog, in.Reached)
+	return in.Access.Shares() && !triggersChangeKeys(in.catalog, in.Reached)
 }
 
 func triggersChangeKeys(cat *catalog.Catalog, relations []uint32) bool {
@@ -37,7 +37,7 @@ func triggersChangeKeys(cat *catalog.Catalog, relations []uint32) bool {
 // A child of shard 0 has copies of the plain tables, to which a reference table's foreign keys lead.
 func (q *Query) AvoidsStrays(shard int) bool {
 	cat := q.spread.source.catalog
-	return cat != nil && q.Access.Shares && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+	return cat != nil && q.Access.Shares() && !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
 		r := cat.RelationByOID(oid)
 		return r != nil && (r.Kind == catalog.Distributed || r.Kind == catalog.Plain && shard != 0)
 	})
@@ -54,7 +54,7 @@ type sifting struct {
 func (q *Query) Sift(sql string, first, last uint32) (string, bool) {
 	s, wanted := q.spread.source, sifting{sql, first, last}
 	// Code stays on the key of the row for which it runs, so it needs no sifting of its own.
-	if !q.KeepsKeys() || !q.Access.Shares {
+	if !q.KeepsKeys() || !q.Access.Shares() {
 		return "", false
 	}
 	sifted, known := q.sifted.Load(wanted)

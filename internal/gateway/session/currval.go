@@ -19,7 +19,7 @@ func (s *session) discardSequences() error {
 		return nil
 	}
 	s.join(s.level())
-	access := shardwire.Access{Proved: true, Traceless: true, NoCode: true, Draws: true}
+	access := shardwire.Access{Proof: shardwire.Proved, Traceless: true, NoCode: true, Draws: true}
 	_, err := s.env.Ask(0, shardwire.Statement{SQL: "DISCARD SEQUENCES", Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access})
 	s.drew = err != nil
 	return err

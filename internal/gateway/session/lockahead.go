@@ -35,7 +35,7 @@ func (a *locksAhead) noteWrite(cat *catalog.Catalog, p *plan.Plan) {
 		return
 	}
 	for _, oid := range q.Reached {
-		if q.Access.Writes&cat.Roots(oid) != 0 {
+		if q.Access.Writes.Meets(cat.Roots(oid)) {
 			a.note([]ddl.Lock{{OID: oid, Mode: "ShareRowExclusiveLock"}}, true)
 		}
 	}

@@ -235,7 +235,7 @@ func read(shard int) Statement {
 }
 
 func write(shard int) Statement {
-	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: "write", Effect: shardwire.Writes, Access: shardwire.Access{Shares: true}}}
+	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: "write", Effect: shardwire.Writes, Access: shardwire.Access{Proof: shardwire.Shares}}}
 }
 
 // insert is not proved to be plain, so it goes out with others and does not fuse with their commit.

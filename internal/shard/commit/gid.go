@@ -18,9 +18,39 @@ type GID struct {
 	Home          uint32
 	HomeTerm      uint64
 	ChangesSchema bool
-	Tables        shardwire.Tables
-	Keys          KeyFilter
+	Cover
 }
+
+// Cover may seem to hold more tables and keys than a transaction has used.
+type Cover struct {
+	Tables TableFilter
+	Keys   KeyFilter
+}
+
+// TableFilter has a bit for each table, which others share.
+type TableFilter uint64
+
+const everyTable = ^TableFilter(0)
+
+// tableFilter keeps to the bits that earlier releases gave.
+func tableFilter(tables shardwire.Tables) (f TableFilter) {
+	const shared = 61
+	if tables.Endless() {
+		f, tables = 1<<shared-1, tables.Within(pseudoTables)
+	}
+	for oid := range tables.OIDs() {
+		if pseudoTables.Has(oid) {
+			f |= 1 << (shared - 1 + oid)
+		} else {
+			f |= 1 << (oid % shared)
+		}
+	}
+	return f
+}
+
+var pseudoTables = shardwire.Notifications.With(shardwire.UnknownTables).With(shardwire.Catalogs)
+
+func (c *Cover) meets(tables shardwire.Tables) bool { return c.Tables&tableFilter(tables) != 0 }
 
 // KeyFilter is a Bloom filter of shard keys, small enough for a GID.
 type KeyFilter [6]uint64
@@ -58,24 +88,28 @@ func (f *KeyFilter) overlaps(keys shardwire.Keys) bool {
 	return keys.All || *f == everyKey
 }
 
-// Cover makes g stand for a footprint.
-func (g *GID) Cover(f *Footprint) {
-	g.Tables = f.writes | f.locks
+// CoverOf returns one that stands for a footprint.
+func CoverOf(f *Footprint) (c Cover) {
+	c.Tables = tableFilter(f.writes) | tableFilter(f.locks)
 	for i := range f.touches {
-		g.Keys.add(f.touches[i].Keys)
+		c.Keys.add(f.touches[i].Keys)
 	}
+	return c
 }
 
 func (g *GID) footprint() Footprint {
-	f := Footprint{anyAdvisory: true}
-	writes := g.Tables
-	if !g.ChangesSchema {
-		writes &^= shardwire.Catalogs
+	f := Footprint{advisory: []Advisory{everyAdvisory}, cover: &g.Cover}
+	t := Touch{cover: f.cover, Writes: Everything.Writes, Locks: shardwire.AllTables, Removes: Everything.Writes, Moves: true}
+	if g.ChangesSchema {
+		t.Writes = shardwire.AllTables
 	}
-	if writes&Everything.Writes == Everything.Writes { // as for any code that locks a table
-		f.emptied = writes
+	if g.Keys == everyKey { // as for any lock on a whole table
+		t.Mode = shardwire.AccessExclusive
 	}
-	f.Add(Touch{filter: &g.Keys, Writes: writes, Locks: g.Tables, Refers: g.Tables, Removes: writes, Exclusive: true, Moves: true})
+	if all := tableFilter(Everything.Writes); g.Tables&all == all { // as for any code that locks one
+		f.emptied = t.Writes
+	}
+	f.Add(t)
 	return f
 }
 
@@ -88,7 +122,7 @@ func (g *GID) Append(b []byte) []byte {
 		b = strconv.AppendUint(append(b, ':'), n, 10)
 	}
 	b = strconv.AppendBool(append(b, ':'), g.ChangesSchema)
-	if g.Tables == shardwire.AllTables && g.Keys == everyKey {
+	if g.Tables == everyTable && g.Keys == everyKey {
 		return b
 	}
 	cover := binary.BigEndian.AppendUint64(make([]byte, 0, coverBytes), uint64(g.Tables))
@@ -102,7 +136,7 @@ func (g GID) String() string { return string(g.Append(nil)) }
 
 // ParseGID reads what Append wrote.
 func ParseGID(s string) (GID, error) {
-	g := GID{Tables: shardwire.AllTables, Keys: everyKey}
+	g := GID{Cover: Cover{everyTable, everyKey}}
 	fields := strings.Split(s, ":")
 	if len(fields) >= 6 {
 		// Whatever fails to parse fails the comparison below.
@@ -110,7 +144,7 @@ func ParseGID(s string) (GID, error) {
 		_, _ = fmt.Sscan(strings.Join(fields[2:6], " "), &g.Attempt.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
 	}
 	if cover, err := base64.RawURLEncoding.DecodeString(fields[len(fields)-1]); err == nil && len(cover) == coverBytes {
-		g.Tables = shardwire.Tables(binary.BigEndian.Uint64(cover))
+		g.Tables = TableFilter(binary.BigEndian.Uint64(cover))
 		for i := range g.Keys {
 			g.Keys[i] = binary.BigEndian.Uint64(cover[8+8*i:])
 		}

@@ -77,9 +77,6 @@ type Entry struct {
 	clock    timestamp.Timestamp
 	// lsn is where a home's commit ends in the WAL.
 	lsn wal.LSN
-	// recovered says that its TableLocks went with an earlier term. Strong ones can only be on the tables in mayHaveLocked.
-	recovered     bool
-	mayHaveLocked shardwire.Tables
 }
 
 // Blocks reports whether e is pending and may belong in the snapshot at s.
@@ -163,11 +160,7 @@ func (l *Ledger) Recover(gid GID, xid uint64) (*Entry, error) {
 		return nil, ErrExpired
 	}
 	w := Work{Attempt: gid.Attempt, Xid: xid, Footprint: gid.footprint(), ChangesSchema: gid.ChangesSchema, ChangesCode: gid.ChangesSchema}
-	e := &Entry{Work: w, Participant: true, recovered: true}
-	if gid.Keys == everyKey {
-		e.mayHaveLocked = gid.Tables
-	}
-	return l.enter(e), nil
+	return l.enter(&Entry{Work: w, Participant: true}), nil
 }
 
 // Learn applies what the home said of a Proposed entry. Asked is the Clock that the question carried.

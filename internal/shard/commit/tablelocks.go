@@ -18,8 +18,8 @@ type tableLocks struct {
 	// forgotten is no earlier than any time that is not in weak, such as those of earlier terms.
 	forgotten timestamp.Timestamp
 	// recovered has the commits of lockers that were prepared in an earlier term, whose tables are known only roughly.
-	recovered byTable
-	// unreadable has, as roughly, when each table was last closed to readers. It only decides which reads are run again.
+	recovered []*Entry
+	// unreadable has when each table was last closed to readers. It only decides which reads are run again.
 	unreadable byTable
 	// lastStrong is the latest time of any strong lock.
 	lastStrong timestamp.Timestamp
@@ -85,19 +85,29 @@ func (t *tableLocks) note(session uint64, l shardwire.TableLock, at timestamp.Ti
 
 // noteCommit follows the release of an entry. A read that has waited for its locks may have an older snapshot.
 func (t *tableLocks) noteCommit(e *Entry) {
-	t.recovered.raise(e.mayHaveLocked, e.At)
-	t.unreadable.raise(e.mayHaveLocked, e.At)
+	if e.cover != nil && e.LocksTables() {
+		t.recovered = append(t.recovered, e)
+	}
+	closes := e.cover != nil
 	for _, l := range e.TableLocks {
 		t.note(e.Attempt.Session, l, e.At)
-		if l.Mode == shardwire.AccessExclusive {
-			t.unreadable.raise(e.closed, e.At)
+		closes = closes || l.Mode == shardwire.AccessExclusive
+	}
+	for i := 0; closes && i < len(e.touches); i++ {
+		if own := &e.touches[i]; own.Mode == shardwire.AccessExclusive {
+			t.unreadable.raise(own.Locks, e.At)
 		}
 	}
 }
 
 // lastLocker returns the last time at which another session kept l out.
 func (t *tableLocks) lastLocker(session uint64, l shardwire.TableLock) timestamp.Timestamp {
-	last := timestamp.Max(t.forgotten, t.recovered.latest(shardwire.Table(l.Table)))
+	last := t.forgotten
+	for _, e := range t.recovered {
+		if e.keepsOut(l) {
+			last = timestamp.Max(last, e.At)
+		}
+	}
 	switch times := t.weak[weakLock{l.Table, l.Mode}]; {
 	case times == nil:
 		return last
@@ -137,7 +147,7 @@ func (l *Ledger) Announce(s *Sight, session uint64, strong []shardwire.TableLock
 // Holders follows Announce. It returns the last commit for which the locks would have waited, or first an entry that may be one.
 func (l *Ledger) Holders(s *Sight, strong []shardwire.TableLock) (last timestamp.Timestamp, await *Entry) {
 	for _, e := range l.pending {
-		if e.Serial <= s.arrival.serial && (e.recovered || shardwire.AnyKeptOut(strong, e.TableLocks)) {
+		if e.Serial <= s.arrival.serial && (e.cover != nil || shardwire.AnyKeptOut(strong, e.TableLocks)) {
 			return last, e
 		}
 	}
@@ -167,15 +177,16 @@ func (l *Ledger) Passed(session uint64, locks []shardwire.TableLock) (passed boo
 	return undecided != nil, undecided
 }
 
+// keepsOut knows that an entry from an earlier term has lost its TableLocks.
 func (e *Entry) keepsOut(weak shardwire.TableLock) bool {
-	return e.mayHaveLocked&shardwire.Table(weak.Table) != 0 ||
+	return e.cover != nil && e.LocksTables() && e.cover.meets(shardwire.Table(weak.Table)) ||
 		slices.ContainsFunc(e.TableLocks, func(l shardwire.TableLock) bool { return l.KeepsOut(weak) })
 }
 
 // MissedLocker reports whether the statements from a position on may have read a table under a snapshot from before its last lock.
 func (l *Ledger) MissedLocker(s *Sight, from int) bool {
 	return slices.ContainsFunc(s.parts[min(from, len(s.parts)):], func(p part) bool {
-		return !p.blind && s.At.Less(l.tables.unreadable.latest(p.Reads))
+		return !p.blind && l.tables.unreadable.raisedAfter(p.Reads, s.At)
 	})
 }
 

@@ -67,6 +67,7 @@ func (l *Ledger) AddMark(mark *snapshot.Mark) timestamp.Timestamp {
 
 // Trim gives up the pins that have run out, and the other snapshots that are older than floor or than the last keep commits.
 func (l *Ledger) Trim(now time.Duration, floor timestamp.Timestamp, keep int) {
+	l.log.trim(floor)
 	l.history.Trim(timestamp.Max(floor, l.history.Last(keep)))
 	for s, p := range l.pins {
 		if p.until < now {

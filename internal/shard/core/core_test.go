@@ -105,9 +105,9 @@ func TestCodeThatLocksAndThenReadsMustHaveSeenTheLastHolder(t *testing.T) {
 		r := newRig(t, 16)
 		late := r.client().send(view(shardwire.Exact, r.fresh()), code)
 		first := r.client().send(committing, code)
-		first.Result.Locks = &commit.Locks{Advisory: []uint64{held}}
+		first.Result.Locks = &commit.Locks{Advisory: []commit.Advisory{{Key: held}}}
 		first.run().expect(shardwire.None)
-		late.Result.Locks = &commit.Locks{Advisory: []uint64{7}}
+		late.Result.Locks = &commit.Locks{Advisory: []commit.Advisory{{Key: 7}}}
 		late.run().expect(map[uint64]shardwire.Failure{7: shardwire.Conflict, 8: shardwire.None}[held])
 	}
 }

@@ -139,7 +139,7 @@ func (c *Core) bound(b *Branch) {
 	if !locksLate(s) && c.plannedFor(b.Request) {
 		b.checked = max(b.checked, b.Job.Watched+1)
 	}
-	if !s.Rereads() && commit.TouchOf(s).Writes == 0 && !isUtility(s.SQL) {
+	if !s.Rereads() && commit.TouchOf(s).Writes == "" && !isUtility(s.SQL) {
 		c.openSightGate(b)
 	}
 }
@@ -156,7 +156,7 @@ func (c *Core) inspectGate(b *Branch, seen *Inspection) {
 		c.openGate(b) // it is there for the Request's later statements, and may stop the commit that this one waits for
 	}
 	// Code takes a snapshot for each of its statements, and at REPEATABLE READ, or on the copies of a table, all must be the same.
-	rereads := b.sight.Gate != nil && b.Job.Statements[0].Rereads() && (b.sight.Mode >= shardwire.Exact || b.Job.Statements[0].Access.Steady != 0)
+	rereads := b.sight.Gate != nil && b.Job.Statements[0].Rereads() && (b.sight.Mode >= shardwire.Exact || b.Job.Statements[0].Access.Steady != "")
 	switch {
 	case b.sight.Gate == nil || b.sight.Gate.Ajar():
 	case seen.WasBound && seen.HasSnapshot && (seen.Blocked || !rereads):

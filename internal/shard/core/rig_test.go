@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	accounts shardwire.Tables = 1 << iota
-	tickets
+	accounts shardwire.Tables = "\x00\x00\x41\x01"
+	tickets  shardwire.Tables = "\x00\x00\x41\x02"
 )
 
 // rig drives a Core by hand. Nothing happens unless the test says so.
@@ -170,7 +170,7 @@ func (c *client) expectWaiting() {
 }
 
 func access(tables shardwire.Tables, key uint64) shardwire.Access {
-	return shardwire.Access{Proved: true, NoCode: true, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
+	return shardwire.Access{Proof: shardwire.Proved, NoCode: true, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
 }
 
 func read(tables shardwire.Tables, key uint64) shardwire.Statement {
@@ -187,12 +187,12 @@ func update(key uint64) shardwire.Statement {
 // lock locks an account without changing it.
 func lock(key uint64) shardwire.Statement {
 	s := update(key)
-	s.Access.Writes, s.Access.Locks = 0, accounts
+	s.Access.Writes, s.Access.Locks = "", accounts
 	return s
 }
 
 func insertTicket(key uint64) shardwire.Statement {
-	a := access(0, key)
+	a := access("", key)
 	a.Blind, a.Writes = true, tickets
 	return shardwire.Statement{Effect: shardwire.Writes, Access: a}
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -58,7 +57,7 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 func (c *Core) outlives(r *shardwire.Request) bool {
 	return r.Schema == c.version() || !c.missed(r, func(e *commit.Entry) bool {
 		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
-			return e.Concerns(s) && (e.ChangesCode || s.Access.Exclusive || s.Options&shardwire.Describe != 0 || e.Alters(s))
+			return e.Concerns(s) && (e.ChangesCode || s.Access.LocksTables() || s.Options&shardwire.Describe != 0 || e.Alters(s))
 		})
 	})
 }
@@ -74,7 +73,7 @@ func (c *Core) missed(r *shardwire.Request, test func(*commit.Entry) bool) bool 
 // locksLate reports whether s may come to a table after its first output, as code, cascades and checks of foreign keys do.
 func locksLate(s *shardwire.Statement) bool {
 	t := commit.TouchOf(s)
-	return s.Rereads() && (s.Changes() || !s.Access.Shallow) || bits.OnesCount64(uint64(t.Writes)) > 1 || t.Refers != 0
+	return s.Rereads() && (s.Changes() || s.Access.Proof != shardwire.Shallow) || t.Writes.Several() || t.Refers != ""
 }
 
 // stillPlanned reports whether the output of b's Job so far comes from the schema that it was planned for.

@@ -9,9 +9,9 @@ import (
 // Its client may have been told of the commit, while another gateway still has the old catalog.
 func TestStatementsThatReadNoRowsWaitForPreparedDDL(t *testing.T) {
 	onTable := func(table shardwire.Tables) shardwire.Access {
-		return shardwire.Access{Proved: true, Blind: true, Keys: shardwire.Keys{All: true}, Writes: table}
+		return shardwire.Access{Proof: shardwire.Proved, Blind: true, Keys: shardwire.Keys{All: true}, Writes: table}
 	}
-	call := shardwire.Statement{Access: shardwire.Access{Proved: true}}
+	call := shardwire.Statement{Access: shardwire.Access{Proof: shardwire.Proved}}
 	for name, c := range map[string]struct {
 		ddl       shardwire.Access
 		statement shardwire.Statement

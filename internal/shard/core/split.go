@@ -138,7 +138,7 @@ func meetsStrays(r *shardwire.Request) bool {
 	}
 	return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
 		a := &s.Access
-		searches := !a.Proved || a.Exclusive || (a.Reads|a.Locks)&^shardwire.Catalogs != 0
+		searches := !a.Proved() || a.LocksTables() || !shardwire.Catalogs.Covers(a.Reads.With(a.Locks))
 		return searches && !a.Sifted && s.Options&shardwire.Describe == 0
 	})
 }

@@ -80,9 +80,9 @@ func TestAReaderWaitsForTheDecisionOfALocker(t *testing.T) {
 		},
 		"of an earlier term": func(r *rig) *client {
 			c, footprint := r.client(), commit.Footprint{}
-			footprint.Add(commit.Touch{Keys: shardwire.Keys{All: true}, Locks: shardwire.Table(sales), Exclusive: true})
+			footprint.Add(commit.Touch{Keys: shardwire.Keys{All: true}, Locks: shardwire.Table(sales), Mode: shardwire.AccessExclusive})
 			gid := &commit.GID{Attempt: c.attempt, Home: 1}
-			gid.Cover(&footprint)
+			gid.Cover = commit.CoverOf(&footprint)
 			r.step(Event{Kind: Recovered, Branch: &c.Branch, GID: gid, Xid: 50})
 			return c
 		},

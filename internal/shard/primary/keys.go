@@ -25,7 +25,7 @@ const selectKeys = `SELECT CASE WHEN pg_catalog.pg_stat_get_xact_tuples_inserted
 
 // countUpdate follows a statement's CommandComplete.
 func (b *branch) countUpdate(s *shardwire.Statement, completion pgwire.Message) {
-	keepsKeys := s.Access.Row != 0 && s.Access.Seizes|s.Access.Removes == 0
+	keepsKeys := s.Access.Row != 0 && s.Access.Seizes == "" && s.Access.Removes == ""
 	if keepsKeys && string(completion.Body()) == "UPDATE 1\x00" {
 		b.keptKeys++
 	}
@@ -36,7 +36,7 @@ func noteKeys(result *core.Result, row pgwire.Message, shard int, keptKeys uint6
 	table := func(oid []byte) shardwire.Tables {
 		switch {
 		case oid == nil:
-			return 0
+			return ""
 		case shard != 0:
 			return shardwire.AllTables // claims name tables by shard 0's OIDs
 		}
@@ -49,6 +49,6 @@ func noteKeys(result *core.Result, row pgwire.Message, shard int, keptKeys uint6
 	if updated != nil && binary.BigEndian.Uint64(updates) != keptKeys {
 		stored, removed = updated, updated
 	}
-	result.Locks.Seizes |= table(stored)
-	result.Locks.Removes |= table(removed)
+	result.Locks.Seizes.Add(table(stored))
+	result.Locks.Removes.Add(table(removed))
 }

@@ -167,7 +167,7 @@ func (x *relay) ownRow(current step, m pgwire.Message) {
 		if result.Locks == nil {
 			result.Locks = new(commit.Locks)
 		}
-		noteLock(result, m, x.t.config.Shard)
+		noteLock(result, m)
 	case current == givesKeys:
 		noteKeys(result, m, x.t.config.Shard, x.keptKeys)
 	case current == givesTableLocks:

@@ -73,10 +73,10 @@ func (a *Attempt) spreadLocks() error {
 }
 
 func lockStatement(locks []shardwire.TableLock) shardwire.Statement {
-	access := shardwire.Access{Proved: true, Blind: true, Traceless: true, NoCode: true, Exclusive: true, Keys: shardwire.Keys{All: true}}
+	access := shardwire.Access{Proof: shardwire.Proved, Blind: true, Traceless: true, NoCode: true, Mode: shardwire.AccessExclusive, Keys: shardwire.Keys{All: true}}
 	var tables []string
 	for _, l := range locks {
-		access.Locks |= shardwire.Table(l.Table)
+		access.Locks.Add(shardwire.Table(l.Table))
 		tables = append(tables, strconv.FormatUint(uint64(l.Table), 10))
 	}
 	return shardwire.Statement{

@@ -26,19 +26,21 @@ func (s *Statement) exempt() bool { return s.Blind() || s.Pins() }
 // onlyLocks reports whether s is there to take table or advisory locks, as LOCK and DDL are.
 // A transaction that starts with it takes its snapshot only when it first reads.
 func (s *Statement) onlyLocks() bool {
-	return s.Changes() && s.Access.Blind && (s.Access.Exclusive || !s.Access.Proved && !s.Access.Lockless && s.Access.Writes == 0)
+	return s.Changes() && s.Access.Blind && (s.Access.LocksTables() || !s.Access.Lockless() && s.Access.Writes == "")
 }
 
-func (s *Statement) mayWrite() bool { return s.Changes() && (!s.Access.Proved || s.Access.Writes != 0) }
+func (s *Statement) mayWrite() bool {
+	return s.Changes() && (!s.Access.Proved() || s.Access.Writes != "")
+}
 
 // mayLockOut reports whether s may lock the whole of a table that a call reads.
 func (s *Statement) mayLockOut(c *Call) bool {
-	if own := &s.Access; !own.Proved {
-		return s.Changes() && !own.Shares && !own.Lockless
+	if own := &s.Access; !own.Proved() {
+		return s.Changes() && !own.Shares()
 	}
-	tables := s.Access.Locks | s.Access.Writes
-	return s.Access.Exclusive && slices.ContainsFunc(c.request.Statements, func(reader shardwire.Statement) bool {
-		return !reader.Access.Proved || reader.Access.Reads&tables != 0 || tables == 0 // DDL names its tables only afterwards
+	tables := s.Access.Locks.With(s.Access.Writes)
+	return s.Access.LocksTables() && slices.ContainsFunc(c.request.Statements, func(reader shardwire.Statement) bool {
+		return !reader.Access.Proved() || reader.Access.Reads.Meets(tables) || tables == "" // DDL names its tables only afterwards
 	})
 }
 

@@ -36,7 +36,7 @@ func (a *Attempt) cutCommitted(r *Run) int {
 func (r *Run) keyedRun(i int, test func(*Statement) bool) int {
 	for ; i < len(r.Statements) && r.standsAlone(i); i++ {
 		s := &r.Statements[i]
-		if !s.Access.Proved || s.Access.Keys.All || len(s.Access.Keys.Hashes) == 0 || !test(s) {
+		if !s.Access.Proved() || s.Access.Keys.All || len(s.Access.Keys.Hashes) == 0 || !test(s) {
 			break
 		}
 	}
@@ -62,7 +62,7 @@ func (a *Attempt) chooseCommittedSight(r *Run) error {
 	}
 	// The volatile triggers of a COPY take a snapshot for each of their statements anyway, unless they run on every copy of a table.
 	seeing := slices.DeleteFunc(slices.Clone(r.statements()), func(s Statement) bool {
-		return s.Blind() || s.copiesIn() && s.Access.Steady == 0 && !r.CopySees
+		return s.Blind() || s.copiesIn() && s.Access.Steady == "" && !r.CopySees
 	})
 	switch {
 	case len(seeing) == 0:

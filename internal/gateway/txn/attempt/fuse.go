@@ -75,7 +75,7 @@ func (r *Run) isPlainWrite(i int) bool {
 	s := &r.Statements[i]
 	// What the gateway makes of a statement's parts must not fail once they have committed.
 	combined := !r.standsAlone(i) && (!s.Access.Blind || s.Access.Keys.All)
-	return s.Effect == shardwire.Writes && s.Access.Proved && s.exempt() && !combined && !s.copiesIn()
+	return s.Effect == shardwire.Writes && s.Access.Proved() && s.exempt() && !combined && !s.copiesIn()
 }
 
 // fusedOnSeveral reports whether several shards got their statements with their part of the commit.

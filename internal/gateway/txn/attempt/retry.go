@@ -168,7 +168,7 @@ func (h *history) keyTurns(b *Batch) (turns []turn) {
 		if s.Turn() != 0 || s.Blind() || !s.Changes() || len(turns) >= maxTurns {
 			continue
 		}
-		if s.Access.Keys.All || !s.Access.Proved {
+		if s.Access.Keys.All || !s.Access.Proved() {
 			turns = append(turns, turn{s.Shard, wholeShard})
 			continue
 		}

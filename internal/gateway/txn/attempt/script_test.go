@@ -226,10 +226,10 @@ func (s *script) retry(cause error) {
 	s.log = nil
 }
 
-const tableA, tableB = shardwire.Tables(1), shardwire.Tables(2)
+var tableA, tableB = shardwire.Table(101), shardwire.Table(102)
 
 func statement(sql string, shard int, effect shardwire.Effect, access shardwire.Access) Statement {
-	access.Proved, access.Traceless = true, true
+	access.Proof, access.Traceless = shardwire.Proved, true
 	access.Keys.Hashes = []uint64{uint64(shard)}
 	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 }

@@ -74,7 +74,7 @@ func (s *Stream) unfit() error {
 // neededBy reports whether a statement could miss anything, or wait for the branch itself, if it ran elsewhere.
 func (s *Stream) neededBy(statement *Statement) bool {
 	access := &statement.Access
-	return statement.Changes() || s.holds && (!access.Proved || access.Recalls || access.Reads&s.private != 0 || s.private == shardwire.AllTables)
+	return statement.Changes() || s.holds && (!access.Proved() || access.Recalls || access.Reads.Meets(s.private) || s.private == shardwire.AllTables)
 }
 
 // Reached reports whether the attempt has a branch on a shard.
@@ -306,8 +306,8 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 			continue
 		}
 		s.holds = true
-		s.private |= statement.Access.Writes | statement.Access.Locks
-		if !statement.Access.Proved || !statement.Access.Traceless || statement.Access.Exclusive {
+		s.private = s.private.With(statement.Access.Writes).With(statement.Access.Locks)
+		if !statement.Access.Proved() || !statement.Access.Traceless || statement.Access.LocksTables() {
 			s.private = shardwire.AllTables
 		}
 	}

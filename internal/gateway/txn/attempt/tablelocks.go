@@ -165,7 +165,7 @@ func (a *Attempt) noteBranchLocks(c *Call, done *shardwire.Done, read timestamp.
 		s := &c.request.Statements[i]
 		for _, use := range s.Access.Uses {
 			switch {
-			case s.Access.Exclusive: // LOCK
+			case s.Access.LocksTables(): // LOCK
 				a.addLock(use.Table, use.Mode, done.HeldAt)
 			case use.Mode == shardwire.AccessShare || !s.Changes() || done.HasXid:
 			case use.Unsure:

@@ -69,7 +69,7 @@ func (v *view) see(shard int, access shardwire.Access) {
 	if len(v.seen) >= maxSeen {
 		access = shardwire.Access{}
 	}
-	if !access.Proved && slices.ContainsFunc(v.seen, func(s sighting) bool { return s.shard == shard && !s.access.Proved }) {
+	if !access.Proved() && slices.ContainsFunc(v.seen, func(s sighting) bool { return s.shard == shard && !s.access.Proved() }) {
 		return
 	}
 	from := len(v.hashes)
