@@ -94,8 +94,8 @@ func (e *env) Unknown(why string) error {
 func (e *env) Ticked(serial uint64, tick timestamp.Timestamp) {
 	t := (*Txn)(e)
 	t.mu.Lock()
-	defer t.unlock()
 	t.path.Waited(trace.Tick, trace.NoShard, t.askedAt, e.Now())
+	defer t.unlock()
 	t.core.Ticked(serial, tick)
 }
 
