@@ -28,13 +28,19 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_authid SET rolcanlogin = true WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
 
-CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  -- An UPDATE of no rows would still have the node compare all roles before the commit.
+  IF NOT EXISTS (SELECT FROM pg_authid r WHERE NOT rolcanlogin AND NOT rolsuper AND r.oid >= 16384
+    AND EXISTS (SELECT FROM pg_shdepend WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, r.oid, 'o'))) THEN
+    RETURN;
+  END IF;
   WITH admitted AS (
     UPDATE pg_authid SET rolcanlogin = true
     WHERE NOT rolcanlogin AND NOT rolsuper AND oid >= 16384 AND oid IN (SELECT relowner FROM pg_class c WHERE c.oid >= 16384 AND relpersistence = 'p') RETURNING oid
   )
   INSERT INTO sluice.role_logins SELECT oid, true FROM admitted ON CONFLICT (role) DO UPDATE SET barred = true;
-$$;
+END $$;
 REVOKE EXECUTE ON FUNCTION sluice.admit_owners FROM PUBLIC;
 
 -- The views of roles show LOGIN as it was declared.
@@ -79,16 +85,17 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
 FROM pg_authid r WHERE r.oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
 
 -- It covers all that a client can change without firing an event trigger. Large objects and temporary tables are on shard 0 alone.
-CREATE FUNCTION sluice.digest_of_roles() RETURNS numeric LANGUAGE sql AS $$
-  SELECT sum(hashtextextended(line, 0)) FROM (
+CREATE FUNCTION sluice.digest_of_roles() RETURNS numeric LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT sum(hashtextextended(line, 0)) FROM (
     SELECT concat(oid, rolpassword) FROM pg_authid
     UNION ALL SELECT m::text FROM pg_auth_members m
     UNION ALL SELECT s::text FROM pg_db_role_setting s WHERE setrole >= 16384
     UNION ALL SELECT datacl::text FROM pg_database WHERE datname = current_database()
     UNION ALL SELECT concat_ws(' ', classid, objid, refobjid) FROM pg_shdepend WHERE deptype = 'o' AND classid <> 'pg_largeobject'::regclass
       AND NOT EXISTS (SELECT FROM pg_class WHERE (tableoid, oid, relpersistence) = (classid, objid, 't'))
-  ) AS lines (line);
-$$;
+  ) AS lines (line));
+END $$;
 REVOKE EXECUTE ON FUNCTION sluice.digest_of_roles FROM PUBLIC;
 
 -- The node calls this if a transaction may have written those catalogs. Unless DDL did that, neither gateways nor other shards would learn of it.

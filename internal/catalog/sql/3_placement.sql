@@ -11,10 +11,11 @@ CREATE VIEW sluice.shard_keys AS
 SELECT attrelid AS relation, attnum, attname, atttypid FROM sluice.labels
 JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid WHERE label = 'shard key';
 
-CREATE FUNCTION sluice.put_label(class regclass, object oid, part integer, label text) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.put_label(class regclass, object oid, part integer, label text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   DELETE FROM pg_seclabel WHERE (objoid, classoid, objsubid, provider) = (object, class::oid, part, 'sluice');
   INSERT INTO pg_seclabel VALUES (object, class, part, 'sluice', label);
-$$;
+END $$;
 
 CREATE FUNCTION sluice.check_declaration(owner oid, object text, caller name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

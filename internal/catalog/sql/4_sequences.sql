@@ -134,26 +134,33 @@ BEGIN
 END $$;
 
 -- Follows each DDL statement. Dummies must never run out.
-CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE sql AS $$
-  SELECT sluice.hide_caches();
+CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.hide_caches();
   UPDATE pg_sequence SET seqcycle = true WHERE NOT seqcycle AND sluice.own_shard() <> 0;
-  SELECT sluice.hide_identities() WHERE sluice.own_shard() <> 0;
-$$;
+  PERFORM sluice.hide_identities() WHERE sluice.own_shard() <> 0;
+END $$;
 
 -- A cache would be lost whenever a session changes backends. So CACHE is 1, except while DDL runs, which may copy or change it.
-CREATE FUNCTION sluice.hide_caches() RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.hide_caches() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   INSERT INTO sluice.sequence_caches SELECT seqrelid, seqcache FROM pg_sequence WHERE seqcache <> 1;
   UPDATE pg_sequence SET seqcache = 1 WHERE seqcache <> 1;
-$$;
-CREATE FUNCTION sluice.show_caches() RETURNS void LANGUAGE sql AS $$
+END $$;
+CREATE FUNCTION sluice.show_caches() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   WITH shown AS (DELETE FROM sluice.sequence_caches RETURNING *) UPDATE pg_sequence SET seqcache = size FROM shown WHERE seqrelid = sequence;
-$$;
+END $$;
 
 GRANT SELECT ON sluice.sequence_caches TO PUBLIC;
 
 -- An identity column draws from its sequence without calling any function. So on shards other than 0, a distributed
 -- table's identity is replaced by a default, and a label remembers its kind. The bytes are those of a little-endian machine.
-CREATE FUNCTION sluice.hide_identities() RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.hide_identities() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_sequence) THEN
+    RETURN;
+  END IF;
   WITH found AS MATERIALIZED (
     SELECT a.attrelid, a.attnum, a.attidentity, a.atttypid, s.sequence::bigint, pg_nextoid('pg_attrdef', 'oid', 'pg_attrdef_oid_index') AS id
     FROM sluice.labels k JOIN pg_attribute a ON a.attrelid = k.objoid AND a.attidentity <> '' AND NOT a.attisdropped, LATERAL (
@@ -175,10 +182,14 @@ CREATE FUNCTION sluice.hide_identities() RETURNS void LANGUAGE sql AS $$
     INSERT INTO pg_seclabel SELECT attrelid, 'pg_class'::regclass, attnum, 'sluice identity', attidentity FROM found
   )
   UPDATE pg_attribute a SET attidentity = '', atthasdef = true FROM found WHERE (a.attrelid, a.attnum) = (found.attrelid, found.attnum);
-$$;
+END $$;
 
 -- Undoes hide_identities for as long as a DDL statement runs, in the tables that its text may name, or in all if it is NULL.
-CREATE FUNCTION sluice.show_identities(statement text) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.show_identities(statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_seclabel WHERE provider = 'sluice identity') THEN
+    RETURN;
+  END IF;
   WITH RECURSIVE named (relation) AS (
     SELECT objoid FROM pg_seclabel JOIN pg_class c ON c.oid = objoid WHERE provider = 'sluice identity'
       AND (statement IS NULL OR strpos(lower(statement), lower(replace(relname, '"', '""'))) > 0)
@@ -191,7 +202,7 @@ CREATE FUNCTION sluice.show_identities(statement text) RETURNS void LANGUAGE sql
     DELETE FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = ANY (ARRAY(TABLE defaults))
   )
   UPDATE pg_attribute SET attidentity = label::"char", atthasdef = false FROM hidden WHERE (attrelid, attnum) = (objoid, objsubid::smallint);
-$$;
+END $$;
 
 -- Shard 0's node cannot reach a sequence that an open transaction has made or locked. That transaction
 -- lends it to all shards instead, for one statement at a time. See package gateway/loan.

@@ -1,10 +1,11 @@
 -- What a new primary needs to adopt other collation libraries; see shard/postgres/collations.go.
 
 -- A recorded version that is not the library's has the next primary rebuild indexes before it serves, so no role may choose one.
-CREATE FUNCTION sluice.record_collations() RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION sluice.record_collations() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   UPDATE pg_collation SET collversion = pg_collation_actual_version(oid)
   WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin) AND collversion IS DISTINCT FROM pg_collation_actual_version(oid);
-$$;
+END $$;
 
 -- Even printing a partition's bounds evaluates parts of its key.
 CREATE FUNCTION sluice.has_misplaced_rows(leaf regclass) RETURNS boolean LANGUAGE plpgsql SET constraint_exclusion = off AS $$
