@@ -165,3 +165,15 @@ func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) 
 	resume()
 	hears("57P01")
 }
+
+func TestAFunctionThatABlockBuildsNotifiesAtOnce(t *testing.T) {
+	c, listener := connect(t), connect(t)
+	listener.RunEach(`LISTEN built`, `LISTEN "Built It"`)
+	c.Run(`DO $do$ BEGIN
+		EXECUTE format('CREATE FUNCTION built_in_sql() RETURNS void LANGUAGE sql AS %L', $q$NOTIFY built, 'one'$q$);
+		EXECUTE format('CREATE FUNCTION built_in_plpgsql() RETURNS void LANGUAGE plpgsql AS %L', $q$DECLARE notify text := '; NOTIFY built';
+			BEGIN NOTIFY Built, 'two' -- it's a comment
+			; IF notify <> '' THEN notify "Built It" , $$th;ree$$; END IF; NOTIFY unheard; END$q$);
+		PERFORM built_in_sql(), built_in_plpgsql(); END $do$`)
+	listener.hears("one two th;ree")
+}

@@ -247,11 +247,31 @@ CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE sql STR
       AND sluice.masked(command) COLLATE "C" ~* '^\s*alter\s+table\M[^;]*\m(default|using)\M[^;]*(current_(time|date)|localtime)[^;]*;?\s*$'
     THEN sluice.with_clock_calls(command, '') ELSE command END;
 
+-- Writes pg_notify for each NOTIFY in a body, as the gateway does in one that it can see.
+CREATE FUNCTION sluice.with_notify_calls(source text, in_sql boolean) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  masked CONSTANT text COLLATE "C" := sluice.masked(source);
+  pattern CONSTANT text := '(?:^|;|\m(?:begin|then|else|loop))\s*(\mnotify\M\s*("+|(?:[\w$]|[^\x01-\x7f])+)\s*(,[^;]*)?)(?=;|$)';
+  starts integer[];
+  ends integer[];
+BEGIN
+  FOR n IN REVERSE regexp_count(masked, pattern, 1, 'i')..1 LOOP
+    SELECT array_agg(regexp_instr(masked, pattern, 1, n, 0, 'i', part) ORDER BY part), array_agg(regexp_instr(masked, pattern, 1, n, 1, 'i', part) ORDER BY part)
+      INTO starts, ends FROM generate_series(1, 3) part;
+    source := overlay(source PLACING format(CASE WHEN in_sql THEN 'SELECT WHERE %s IS NULL' ELSE 'IF true WHERE %s IS NULL THEN END IF' END,
+        format('pg_catalog.pg_notify(%L%s)', (parse_ident(substr(source, starts[2], ends[2] - starts[2])))[1]::name,
+          -- A comment that follows the payload stays out, since it may run to the end of the line.
+          CASE WHEN starts[3] = 0 THEN ', NULL' ELSE substr(source, starts[3], length(substring(substr(masked, starts[3], ends[3] - starts[3]) FROM '.*"'))) END))
+      FROM starts[1] FOR ends[1] - starts[1]);
+  END LOOP;
+  RETURN source;
+END $$;
+
 -- Follows a command of a block, which may use what that made before the gateway has seen it.
 CREATE FUNCTION sluice.bind_made() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM sluice.bind_stored(false);
-  UPDATE pg_proc SET prosrc = sluice.with_clock_calls(prosrc, '/*made*/')
+  UPDATE pg_proc SET prosrc = sluice.with_clock_calls(sluice.with_notify_calls(prosrc, prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')), '/*made*/')
   WHERE oid IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE')) AND prosrc <> '';
 END $$;
 

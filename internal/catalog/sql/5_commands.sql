@@ -162,7 +162,7 @@ BEGIN
     END IF;
   END IF;
   PERFORM sluice.use_timely_input() WHERE in_block AND tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE', 'CREATE TRIGGER');
-  PERFORM sluice.bind_made() WHERE in_block AND sluice.command_text(stack) COLLATE "C" ~* 'current_(time|date)|localtime';
+  PERFORM sluice.bind_made() WHERE in_block AND sluice.command_text(stack) COLLATE "C" ~* 'current_(time|date)|localtime|notify';
   INSERT INTO sluice.commands SELECT p.commands, jsonb_build_object('Tag', tag, 'SQL', sluice.command_text(stack), 'Tables', filled,
     'Settings', (SELECT jsonb_object_agg(key, sluice.backend_setting(key, true)) FROM sluice.outset, jsonb_each_text(settings)
       WHERE key = 'TimeZone' OR sluice.backend_setting(key, true) IS DISTINCT FROM value) || jsonb_build_object('search_path', path));
