@@ -247,8 +247,31 @@ func (c *copyIn) copyAll() error {
 	if err := c.Open([]int{0}); err != nil {
 		return err
 	}
-	return c.pump(func(data []byte) error { return c.Write(0, data) }, c.Close)
+	// Many clients send each row by itself.
+	var gathered []byte
+	flush := func() error {
+		data := gathered
+		if gathered = gathered[:0]; len(data) == 0 {
+			return nil
+		}
+		return c.Write(0, data)
+	}
+	write := func(data []byte) error {
+		if gathered = append(gathered, data...); len(gathered) < copyChunk {
+			return nil
+		}
+		return flush()
+	}
+	return c.pump(write, func() error {
+		if err := flush(); err != nil {
+			return err
+		}
+		return c.Close()
+	})
 }
+
+// copyChunk is how much input gathers before it is sent.
+const copyChunk = 64 << 10
 
 // keepNotices hands on the notices that helping queries have raised.
 func (c *copyIn) keepNotices() error {
