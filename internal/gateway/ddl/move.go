@@ -54,11 +54,6 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 	if err := c.withStoredColumns(r, copyRows); err != nil {
 		return err
 	}
-	if r.Kind == catalog.Distributed {
-		if err := c.do(first, onTable(fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, shardOf(r)))); err != nil {
-			return err
-		}
-	}
 	return c.rewrite(r, holders, "heap")
 }
 
@@ -85,8 +80,8 @@ func asOwner(r *catalog.Relation, statement string) shardwire.Statement {
 	return privileged("as_owner", r.QualifiedName(), statement+"; SELECT NULL")
 }
 
-// withStoredColumns has copyRows copy every column that r stores, the generated ones too. It passes them, and the SQL for a row's shard, or -1 for all.
-func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog.Relation, columns []catalog.Column, target string) error) error {
+// withStoredColumns has copyRows copy every column that r stores, the generated ones too. Those that leave shard 0 are deleted there.
+func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog.Relation, columns []catalog.Column) error) error {
 	var generated []string
 	var columns []catalog.Column
 	if slices.ContainsFunc(r.Columns, func(column catalog.Column) bool { return column.Generated }) {
@@ -103,11 +98,7 @@ func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog
 			columns = append(columns, column)
 		}
 	}
-	target := "-1"
-	if r.Kind == catalog.Distributed {
-		target = shardOf(r)
-	}
-	if err := copyRows(r, columns, target); err != nil || len(generated) == 0 {
+	if err := copyRows(r, columns); err != nil || len(generated) == 0 {
 		return err
 	}
 	return c.do(c.others(), privileged("resume_generating", r.QualifiedName(), asJSON(generated)))
@@ -123,14 +114,21 @@ func (c *change) listColumns(columns []catalog.Column) (list, values string) {
 	return strings.Join(names, ", "), strings.Join(exact, ", ")
 }
 
-func (c *change) copyDirectly(r *catalog.Relation, columns []catalog.Column, target string) error {
+func (c *change) copyDirectly(r *catalog.Relation, columns []catalog.Column) error {
+	if r.Kind == catalog.Distributed {
+		return c.distribute(r, columns)
+	}
 	list, values := c.listColumns(columns)
-	return c.copyOut(r.QualifiedName(), list, values, target)
+	toAll := func(line []byte) (int, []byte, error) { return everyShard, line, nil }
+	return c.copyOut("SELECT "+values+" FROM ONLY "+r.QualifiedName(), r.QualifiedName(), list, toAll)
 }
 
 // copyAsOwner takes the rows through a table of their text, since COPY cannot run as another role than the session's.
-func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column, target string) error {
-	table := r.QualifiedName()
+func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column) error {
+	table, target := r.QualifiedName(), strconv.Itoa(everyShard)
+	if r.Kind == catalog.Distributed {
+		target = shardOf(r)
+	}
 	list, _ := c.listColumns(columns)
 	_, row := c.listColumns(r.Columns)
 	if err := c.do(c.all(), privileged("open_stage")); err != nil {
@@ -139,19 +137,36 @@ func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column, targ
 	if err := c.do(first, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', ROW(%s)) FROM ONLY %s moved", target, row, table))); err != nil {
 		return err
 	}
-	if err := c.copyOut("sluice.stage", "line", "line", "shard"); err != nil {
+	if err := c.copyOut("SELECT shard, line FROM sluice.stage", "sluice.stage", "line", byNumber); err != nil {
 		return err
 	}
 	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE
 		SELECT %[2]s FROM (SELECT (parsed).* FROM (SELECT line::%[1]s AS parsed FROM sluice.stage OFFSET 0) lines) moved`, table, list))); err != nil {
 		return err
 	}
+	if r.Kind == catalog.Distributed {
+		if err := c.do(first, asOwner(r, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, target))); err != nil {
+			return err
+		}
+	}
 	return c.do(c.all(), privileged("close_stage"))
 }
 
-// copyOut streams values for the listed columns of a table from shard 0 to the other shards. Target gives each row's shard, or -1 for all.
-func (c *change) copyOut(table, list, values, target string) error {
-	parts := []txn.Statement{c.part(sql(fmt.Sprintf("COPY (SELECT %s, %s FROM ONLY %s) TO STDOUT (ENCODING 'UTF8')", target, values, table)), 0, false)}
+// sorter takes a line of COPY's text, and returns its shard, or everyShard, and the part that goes there.
+type sorter func(line []byte) (shard int, row []byte, err error)
+
+const everyShard = -1
+
+// byNumber is the sorter of lines that start with their shard.
+func byNumber(line []byte) (shard int, row []byte, err error) {
+	number, row, _ := bytes.Cut(line, []byte{'\t'})
+	shard, err = strconv.Atoi(string(number))
+	return shard, row, err
+}
+
+// copyOut streams a query's rows from shard 0 into the listed columns of a table on the other shards.
+func (c *change) copyOut(query, table, list string, sort sorter) error {
+	parts := []txn.Statement{c.part(sql("COPY ("+query+") TO STDOUT (ENCODING 'UTF8')"), 0, false)}
 	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", table, list), Options: shardwire.CopiesIn}
 	for _, shard := range c.others() {
 		parts = append(parts, c.part(in, shard, true))
@@ -161,7 +176,7 @@ func (c *change) copyOut(table, list, values, target string) error {
 		return err
 	}
 	defer run.Close()
-	if err := relay(run, c.after.Shards); err != nil {
+	if err := relay(run, c.after.Shards, sort); err != nil {
 		return tidy(err, false)
 	}
 	for _, shard := range c.others() {
@@ -173,7 +188,7 @@ func (c *change) copyOut(table, list, values, target string) error {
 }
 
 // relay passes the rows of a run's first statement to its others, whose indexes are their shards.
-func relay(run *txn.Run, shards int) error {
+func relay(run *txn.Run, shards int, sort sorter) error {
 	pending := make([][]byte, shards)
 	flush := func(least int) error {
 		for shard, rows := range pending {
@@ -194,7 +209,7 @@ func relay(run *txn.Run, shards int) error {
 		if messages == nil {
 			break
 		}
-		if err := sortRows(messages, pending); err != nil {
+		if err := sortRows(messages, pending, sort); err != nil {
 			return err
 		}
 		if err := flush(moveChunk); err != nil {
@@ -209,19 +224,18 @@ func relay(run *txn.Run, shards int) error {
 }
 
 // sortRows appends each row among messages to what is pending for its shards, shard 0 aside.
-func sortRows(messages []byte, pending [][]byte) error {
+func sortRows(messages []byte, pending [][]byte, sort sorter) error {
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if m.Type() != 'd' {
 			continue
 		}
-		number, row, _ := bytes.Cut(m.Body(), []byte{'\t'})
-		target, err := strconv.Atoi(string(number))
+		target, row, err := sort(m.Body())
 		switch {
 		case err != nil || target >= len(pending):
-			return fmt.Errorf("a row to move has the shard %q", number)
+			return fmt.Errorf("a row to move has no shard: %.20q", m.Body())
 		case target > 0:
 			pending[target] = append(pending[target], row...)
-		case target < 0:
+		case target == everyShard:
 			for shard := 1; shard < len(pending); shard++ {
 				pending[shard] = append(pending[shard], row...)
 			}
