@@ -72,3 +72,18 @@ Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clu
 **A pipeline** was the worst case, and nobody had timed it: each insert waited for the one before, and then for its value. Now the first runs as ever, which takes the table's lock. The rest have their rows evaluated on shard 0 in one trip, as those with a serial key already did. The first version gave only 30 a second, because the rule that ends a batch before a drawing statement still applied. A pipeline that alternates between statements, or has `ON CONFLICT`, is as slow as before.
 
 **COPY** ended its round on all shards for each 50,000 values. Now only its first and last rows are numbered in the transaction, which checks the rights and sets `currval`. The others get values from shard 0's node while the shards go on copying, at first with no wait for the disk, since the commit has one. ([They wait now](bugs/shown-value-repeats-after-failover.md).) On a faster machine, without replicas, 200,000 rows took 392 and 487 ms against 576 and 806, where 388c4e5 took 358 and 321. In the table above it gained only a tenth. Overlapping the draws with the sending gave a tenth of its own (600,000 to 660,000), far less than I expected. `nextval` itself takes 0.4 µs in the one backend that draws, about as long as the gateway takes to route a row.
+
+## A serial key in a lone INSERT
+
+Such an insert ran at 0.3 of the rate of one that gives its key. Its row is evaluated on shard 0, which then had an xid, so three commits in four took two phases. That xid once made the draw durable. Since a shard holds back any answer that may show a value [until that is so](bugs/shown-value-repeats-after-failover.md), it is no longer needed.
+
+If the statement is a whole transaction, runs no code, and stores nothing but its rows, that step now runs apart and is rolled back. What is left is a commit on one shard. It runs under the session's role and number, so rights and `currval` are as before. `TRUNCATE ... RESTART IDENTITY` and `ALTER SEQUENCE` no longer wait for such an insert, but they change the schema's version, which has it draw again.
+
+| 8 clients, prepared, 4 shards of 3 on 3 crowded cores, two runs of 4 s | Serial key, rows/s | Given key | Ratio |
+| --- | --- | --- | --- |
+| Before | 786, 636 | 2,507, 2,286 | 0.31, 0.28 |
+| After | 1,571, 1,839 | 3,627, 4,037 | 0.43, 0.46 |
+
+Only the ratios compare, since the machine's load changed.
+
+**Not built:** asking shard 0's node, as a long COPY does. It would batch the draws of many sessions, and spare a backend's transaction. But no backend would then know the value, and drivers that ask for `lastval()` after an insert would get an error or an older value. **The price** of what was built: the step comes before admission, and its wait for a locked sequence is not seen by the search for deadlocks, as that of a description is not. An insert after `BEGIN` still commits on two shards.
