@@ -44,6 +44,24 @@ The earlier verdict was that the two look the same from a gateway, so only the s
 | Refuse early when arrivals pass the recent rate | So they do after any stall. They must pass the best rate of the last ten seconds, while the shards are near it. |
 | Go on refusing while anyone is refused | One burst kept a few refusals going for 20 s, with nearly half the cores idle. A spell now needs 100, and a queue that is served within 50 ms loses nobody. |
 
+### An open loop in arrears
+
+On 160 cores, 130,000 statements a second were [never refused](bugs/overload-is-never-refused.md). An application's sessions share one backlog, so once none is idle, what a gateway sees is exactly a closed loop. Only the past can tell them apart.
+
+| Idea | Verdict |
+| --- | --- |
+| Serve a few sessions first, and see whether they catch up and pause | They would with a backlog each. With a shared one they never do. |
+| Refuse for a moment, and see | A closed loop must get no refusal: pgbench ends on one. |
+| Remember for the whole gateway whether arrivals followed pauses | A closed loop that began after another application's open one would inherit its verdict. |
+| **Remember for each session whether it paused, while no crowd waited** | Kept. Pauses within a crowd do not count, since a starved client makes those too. |
+| **Take sessions with no past for open if the gateway itself was paused** | Kept. A closed loop that starts in just that second is refused for ten. |
+
+The verdict alone was not enough. Each refusal kept its session for 100 ms, so 1,667 sessions could shed only 16,000 a second, and stayed in arrears. While most of those that are served come straight back, refusals are now immediate. At first two seconds of that without a pause proved the loop closed. In the model, 800 sessions then needed over three to clear their backlog, were taken for closed, and had a p99 of 19 s for good. Being wrong that way costs far more than the other, so it is now ten.
+
+With that, the limit of 2,048 waiters could go, and a closed loop may wait for ten seconds.
+
+Time on the way to a shard counts as congestion when even the quickest request of an interval spent 10 ms longer than usual. A route that has become longer looks the same. So a delay that stays although the window is at its narrowest becomes the usual one.
+
 ## Windows
 
 | change | gain by itself |

@@ -142,10 +142,9 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cluster.Run(links) })
 	background.Go(func() { cluster.WatchService(links) })
 
-	txns := txn.NewManager(txn.Config{
-		Shards: cluster, Oracle: clock, Budget: budget,
-		Gate: admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay), SlowestExport: cfg.SlowestExport,
-	})
+	admission := admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)
+	background.Go(func() { admission.WatchForPauses(links) })
+	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})
 	if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {
 		return unlessStopped(ctx, fmt.Errorf("upgrade the catalog: %w", err))
 	}

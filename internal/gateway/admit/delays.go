@@ -56,3 +56,25 @@ func (t *trips) end() (slow bool) {
 	}
 	return time.Duration(sum/count)-t.unloaded > target
 }
+
+// wire finds a queue on the way to a shard, which no lock or slow statement explains.
+type wire struct {
+	delays
+	// unloaded is the shortest time on the way of late. Only end uses it.
+	unloaded time.Duration
+}
+
+// end reports whether a queue stood for the whole interval. Narrowest says that the window can do
+// no more against it. The delay is then not of this gateway's making, and counts as distance.
+func (w *wire) end(narrowest bool) (stood bool) {
+	least := time.Duration(w.least.Swap(0))
+	switch {
+	case least == 0:
+		return false
+	case w.unloaded == 0 || least < w.unloaded+drift || narrowest:
+		w.unloaded = least
+	default:
+		w.unloaded += drift
+	}
+	return least-w.unloaded > target
+}

@@ -1,7 +1,7 @@
 // Package admit decides when an attempt may start. It never stops one that has.
 //
 // Shards report how long work has queued for their backends, and whether their processors are
-// saturated, in which case the round trips to them show the queue. A Gate has one window for each shard, which narrows while that shard is congested.
+// saturated, in which case the round trips to them show the queue. So does the time that requests spend on the way. A Gate has one window for each shard, which narrows while that shard is congested.
 // Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait ahead, and
 // does not shrink, are the overdue refused: soon in an open loop, and late in a closed one. Refusing on arrival would be quicker,
 // but clients then return so fast that refusals take all the CPU.
@@ -66,10 +66,13 @@ type Gate struct {
 	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
 	ticking atomic.Bool
+	mood    atomic.Pointer[mood]
 
 	mu       sync.Mutex
 	ticked   time.Time
 	shedding shedding
+	// dazed counts down the intervals after the gateway has been paused.
+	dazed int
 	// mean is how many sessions each line that is short of processors had in the last interval.
 	mean float64
 }
@@ -89,6 +92,7 @@ func (g *Gate) NewBulk() *Gate {
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b}
 	g.shedding.delay = float64(maxDelay) / float64(interval)
+	g.mood.Store(new(g.shedding.mood()))
 	g.lines.Store(new([]*line))
 	g.line(shards - 1)
 	return g
@@ -117,6 +121,8 @@ type Sample struct {
 	Queued time.Duration
 	// Trip is the time from the request to its answer, or zero if that says nothing of the shard's load.
 	Trip time.Duration
+	// Wire is the part of a Trip that the request and its answer spent on their way.
+	Wire time.Duration
 	// Strain is that on the shard, or on the way there.
 	Strain strain.Level
 }
@@ -132,6 +138,9 @@ func (g *Gate) Report(shard int, s Sample) {
 	if s.Trip > 0 {
 		l.trips.report(s.Trip)
 	}
+	if s.Wire > 0 {
+		l.wire.report(s.Wire)
+	}
 	if level := uint32(s.Strain); level != l.strain.Load() {
 		l.strain.Store(level)
 	}
@@ -143,6 +152,28 @@ func (g *Gate) Excuse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.shedding.excuse()
+	g.keepTicking()
+}
+
+// WatchForPauses runs until ctx ends. A crowd that forms while the gateway stands still hides how it came about,
+// so its sessions are taken for an open loop's unless they have shown otherwise.
+func (g *Gate) WatchForPauses(ctx context.Context) {
+	for last := alarm.Now(); ; last = alarm.Now() {
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+			return
+		}
+		if alarm.Now()-last > alarm.Period*3/2 {
+			g.daze()
+		}
+	}
+}
+
+func (g *Gate) daze() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.dazed = 2 * strainLag
 	g.keepTicking()
 }
 
@@ -170,7 +201,7 @@ func (g *Gate) Narrower(a, b int) int {
 // Enter admits an attempt to a shard and returns nil, or returns a channel that
 // will admit or refuse it. Whatever happens, the caller must Leave.
 func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
-	verdict := g.line(shard).enter(p, claim)
+	verdict := g.line(shard).enter(p, claim, g.mood.Load())
 	g.keepTicking()
 	return verdict
 }
@@ -203,12 +234,16 @@ func (g *Gate) tick() {
 		}
 	}
 	g.mean = float64(sessions) / float64(max(saturated, 1))
+	g.dazed = max(g.dazed-1, 0)
 	g.shedding.advance(all)
+	if m := g.shedding.mood(); m != *g.mood.Load() {
+		g.mood.Store(&m)
+	}
 	if g.shedding.phase == refusing {
 		g.mean = 0     // no queue is long, so the windows need no weights
 		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
 	}
-	if busy || !g.shedding.atRest() {
+	if busy || g.dazed > 0 || !g.shedding.atRest() {
 		g.keepTicking()
 	}
 }

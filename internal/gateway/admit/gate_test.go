@@ -22,16 +22,19 @@ type shard struct {
 	silent bool
 	// processors makes it show only as strain.
 	processors bool
-	claim      Claim
+	// link makes it show only as time on the way, to which distance adds.
+	link     bool
+	distance time.Duration
+	claim    Claim
 
 	mu      sync.Mutex
 	took    []time.Duration
 	refused int
 }
 
-func (s *shard) transact() { s.transactAt(new(Place)) }
+func (s *shard) transact() { _ = s.transactAt(new(Place)) }
 
-func (s *shard) transactAt(place *Place) {
+func (s *shard) transactAt(place *Place) error {
 	defer place.Leave()
 	began := time.Now()
 	var err error
@@ -45,6 +48,12 @@ func (s *shard) transactAt(place *Place) {
 		time.Sleep(s.service)
 		<-s.workers
 		switch {
+		case s.link:
+			s.mu.Lock()
+			distance := s.distance + time.Millisecond
+			s.mu.Unlock()
+			time.Sleep(distance)
+			s.gate.Report(s.number, Sample{Trip: distance + delay + s.service, Wire: distance + delay})
 		case s.processors && delay > 0:
 			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated})
 		case !s.silent:
@@ -58,6 +67,7 @@ func (s *shard) transactAt(place *Place) {
 	} else {
 		s.took = append(s.took, time.Since(began))
 	}
+	return err
 }
 
 // offer sends load times the shard's capacity for a while, and returns the share of capacity used and the p99.
@@ -155,7 +165,7 @@ func TestClosedLoopIsFair(t *testing.T) {
 			clients.Go(func() {
 				var place Place
 				for range 150 {
-					s.transactAt(&place)
+					_ = s.transactAt(&place)
 				}
 			})
 		}
@@ -178,7 +188,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 				clients.Go(func() {
 					var place Place
 					for began := time.Now(); time.Since(began) < lasting; {
-						s.transactAt(&place)
+						_ = s.transactAt(&place)
 					}
 				})
 			}

@@ -34,7 +34,13 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	defer l.mu.Unlock()
 	arrived := float64(l.arrived) / span
 	st.sessions, st.served, st.returned = l.flying+len(l.queue), l.served, l.returned
-	l.arrived, l.served, l.returned = 0, 0, 0
+	st.queued, st.paced = l.arrived, l.paced
+	l.arrived, l.paced, l.served, l.returned = 0, 0, 0, 0
+	if g.dazed > 0 {
+		for _, p := range l.queue {
+			p.rhythm.presumePaced(g.shedding.loop.era)
+		}
+	}
 	if l.pressed++; l.waiting() == 0 {
 		l.pressed = 0
 	}
@@ -69,7 +75,7 @@ func (l *line) moveWindow(overloaded bool, weight float64) {
 	othersHeard, othersStood := l.others.end()
 	heard, slow := readsHeard || othersHeard, l.trips.end()
 	// Saturation alone is what a shard at its best rate looks like, and slow trips alone are slow statements or locks.
-	readsStood = readsStood || slow && l.level() == strain.Saturated
+	readsStood = l.wire.end(l.narrowest()) || readsStood || slow && l.level() == strain.Saturated
 	r := ample
 	switch {
 	case readsStood || othersStood:
@@ -106,17 +112,26 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	patience := time.Duration(s.patience()) * delay
 	// A queue that will soon be served is no overload, even if one was left at its bottom.
 	short := int(l.capacity * s.delay / 2)
+	if s.hurries() {
+		for l.congested > 0 && len(l.queue) > short/4 {
+			l.refuseOldest(s)
+		}
+	}
 	// Each interval refuses its share, early if need be. Otherwise a closed loop's sessions would stay
 	// in the bunches in which they came, and between two bunches even the newest would have waited long.
 	share := len(l.queue) * int(interval) / int(patience)
 	for s.phase == refusing && l.congested > 0 && len(l.queue) > short && (l.overdue(patience) || share > 0 && l.overdue(delay)) {
 		share--
-		s.refuse(&l.queue[0].refusedIn)
-		l.queue[0].answer(ErrCongested)
+		l.refuseOldest(s)
 	}
 	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
 	sudden := l.pressed < 2*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
 	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience)
+}
+
+func (l *line) refuseOldest(s *shedding) {
+	s.refuse(&l.queue[0].refusedIn)
+	l.queue[0].answer(ErrCongested)
 }
 
 func (l *line) overdue(patience time.Duration) bool {

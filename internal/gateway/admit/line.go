@@ -11,6 +11,7 @@ import (
 type line struct {
 	reads, others delays
 	trips         trips
+	wire          wire
 	strain        atomic.Uint32 // the latest strain.Level
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
@@ -24,7 +25,7 @@ type line struct {
 	queue, retries []*Place
 	newestFirst    bool
 	// These are for this interval's demand.
-	arrived, served, returned int
+	arrived, paced, served, returned int
 	// pressed counts the intervals in a row that have ended with some waiting.
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
@@ -39,9 +40,10 @@ type Place struct {
 	since    time.Time
 	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
-	// These outlast Leave, since a session uses one Place for all its transactions. servedAt is zero unless the last one waited.
+	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one waited, and then ran.
 	refusedIn int
-	servedAt  time.Time
+	served    bool
+	rhythm    rhythm
 }
 
 // Held reports whether p has entered a Gate and not left.
@@ -53,7 +55,8 @@ func (p *Place) Leave() {
 	if l == nil {
 		return
 	}
-	next := Place{refusedIn: p.refusedIn}
+	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm}
+	next.rhythm.leftAt = time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -61,7 +64,7 @@ func (p *Place) Leave() {
 		l.ended++
 		if !p.since.IsZero() {
 			l.served++
-			next.servedAt = time.Now()
+			next.served = true
 		}
 		if p.admitted >= l.oldest {
 			l.count(p.admitted, -1)
@@ -74,23 +77,29 @@ func (p *Place) Leave() {
 	*p = next
 }
 
-func (l *line) enter(p *Place, claim Claim) <-chan error {
+func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
+	now := time.Now()
+	if claim != Retry {
+		p.rhythm.arrive(now, m.calm, m.era)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.line = l
-	if !p.servedAt.IsZero() && time.Since(p.servedAt) < straightBack {
+	if p.served && now.Sub(p.rhythm.leftAt) < m.straightBack {
 		l.returned++
 	}
 	if claim == Holding || claim == Reading && l.readsCongested == 0 || !l.full() {
 		l.pass(p)
 		return nil
 	}
-	p.since = time.Now()
+	p.since = now
 	p.verdict = make(chan error, 1)
 	p.queue = &l.retries
 	if claim != Retry {
 		p.queue = &l.queue
-		l.arrived++
+		if l.arrived++; p.rhythm.paced(m.era) {
+			l.paced++
+		}
 	}
 	*p.queue = append(*p.queue, p)
 	return p.verdict

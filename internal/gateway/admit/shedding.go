@@ -1,9 +1,11 @@
 package admit
 
+import "time"
+
 const (
-	// A crowd may wait for any time. So may a throng for closedPatience, in multiples of the Gate's delay, if its loop is closed.
-	crowd, throng  = 400, 2048
-	closedPatience = 20
+	// A crowd may wait for any time. So may more for closedPatience, in multiples of the Gate's delay, if their loop is closed.
+	crowd          = 400
+	closedPatience = 100
 	// longWait, in the same unit, is when one that has been passed over is served first, or refused in a closed loop.
 	longWait = 10
 	// lasting is for how many intervals an overload must fail to shrink before anyone is refused.
@@ -14,6 +16,8 @@ const (
 	warmUp = 200
 	// spell is for how many intervals refusals go on. Another follows if they are still needed.
 	spell = 80
+	// longestArrears is for how many intervals quick refusals may fail to clear a loop's backlog before it counts as closed.
+	longestArrears = 400
 )
 
 // phase is how a Gate treats those that wait.
@@ -36,6 +40,8 @@ type demand struct {
 	arrived, rate, capacity, record float64
 	// served counts the attempts that ended after a wait, and returned the sessions that came straight back from such a one.
 	served, returned int
+	// queued counts all that began to wait, and paced those among them whose sessions have had time to spare.
+	queued, paced int
 }
 
 func (d *demand) add(other demand) {
@@ -46,6 +52,8 @@ func (d *demand) add(other demand) {
 	d.record += other.record
 	d.served += other.served
 	d.returned += other.returned
+	d.queued += other.queued
+	d.paced += other.paced
 }
 
 // outruns tells overload from a stall, in which the queue grows because the shards are far below their usual rate.
@@ -66,6 +74,8 @@ type shedding struct {
 	crowded bool
 	// spells numbers them from 1, and refused counts the sessions that this one has refused.
 	spells, refused int
+	// hurried counts the intervals for which the sessions have been in arrears, although they were refused at once.
+	hurried int
 	// excused and recovering count down the intervals since an excuse and since refusals.
 	excused, recovering int
 }
@@ -83,8 +93,7 @@ func (s *shedding) advance(d demand) {
 	s.recovering = max(s.recovering-1, 0)
 	s.depth += (float64(d.waiting) - s.depth) / 4
 	s.crowded = d.waiting > crowd
-	many := d.waiting > crowd/4 || s.phase == refusing
-	s.loop.observe(d.served, d.returned, many && d.arrived > d.rate)
+	s.loop.observe(d, d.waiting > crowd/4 || s.phase == refusing)
 	if s.excused == 0 {
 		s.loop.forget()
 	}
@@ -117,7 +126,7 @@ func (s *shedding) backlog(sessions int, d demand) float64 {
 // overloads reports whether that many sessions are too many to let wait.
 func (s *shedding) overloads(sessions int, d demand) bool {
 	patience := float64(closedPatience)
-	if s.loop.open() || sessions > throng {
+	if s.loop.open() {
 		patience = 1
 	}
 	return sessions > crowd && s.backlog(sessions, d) >= patience
@@ -132,11 +141,22 @@ func (s *shedding) continueSpell(d demand) {
 	s.age++
 	s.recovering = warmUp
 	switch {
+	case !s.loop.open():
+	case !s.loop.inArrears():
+		s.hurried = 0
+		s.loop.presumeOpen()
+	case s.hurried < longestArrears:
+		s.hurried++
+	default:
+		s.hurried = 0
+		s.loop.close()
+	}
+	switch {
 	case s.age < spell:
 	case s.loop.open() && s.refused > crowd/4, s.overloads(s.refused, d):
 		s.beginSpell()
 	default:
-		s.phase, s.age = orderly, 0
+		s.phase, s.age, s.hurried = orderly, 0, 0
 	}
 }
 
@@ -147,6 +167,23 @@ func (s *shedding) patience() int {
 		return 1
 	}
 	return longWait
+}
+
+// hurries reports whether refusals must come at once, since the clients have work waiting for each session that waits here.
+func (s *shedding) hurries() bool { return s.phase == refusing && s.loop.open() && s.loop.inArrears() }
+
+// mood is what an attempt needs to know of a shedding as it enters.
+type mood struct {
+	calm         bool
+	era          int
+	straightBack time.Duration
+}
+
+func (s *shedding) mood() mood {
+	if s.phase == refusing && s.loop.open() {
+		return mood{era: s.loop.era, straightBack: briefRest}
+	}
+	return mood{calm: s.phase == orderly && s.depth < crowd/4, era: s.loop.era, straightBack: straightBack}
 }
 
 // refuse counts a refusal of a session, given the last spell that refused it.

@@ -28,7 +28,7 @@ type bounds struct {
 // window finds how many transactions may be in flight at once. It has no clock and no lock.
 type window struct {
 	bounds
-	limit, flying int
+	limit, least, flying int
 	// peak is the most in flight of late.
 	peak float64
 	// ended counts the transactions that ended in this interval. rate is its recent mean, and capacity and record are peaks of that.
@@ -86,7 +86,11 @@ func (w *window) adjust(r room, waiting bool, weight float64) {
 		w.limit = max(w.limit, open)
 	}
 	// A backlog that takes long to drain would otherwise leave a limit at which the cluster stands partly idle.
-	w.limit = max(w.limit, int(weight*max(float64(w.floor), prompt)))
+	w.least = int(weight * max(float64(w.floor), prompt))
+	w.limit = max(w.limit, w.least)
 }
+
+// narrowest reports whether congestion has brought the limit, and those in flight, as low as they go.
+func (w *window) narrowest() bool { return w.congested > 0 && max(w.limit, w.flying) <= w.least }
 
 func (w *window) full() bool { return w.flying >= w.limit }
