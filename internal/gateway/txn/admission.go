@@ -112,6 +112,7 @@ func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
 	s := admit.Sample{Read: c.OnlyReads(), Queued: done.Queued, Strain: max(done.Strain, strain.Now())}
 	if waitedForRow := done.Row != 0; !waitedForRow && !c.Large() {
 		s.Trip = time.Since(epoch) - c.SentAt
+		s.Wire = s.Trip - done.Stay.Total()
 	}
 	m.config.Gate.Report(shard, s)
 	m.bulk.Report(shard, s)
