@@ -57,6 +57,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [archive](archive.md) | How are separate logs cut at one moment, and restored? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
 | | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |
+| | [outcome-packs](outcome-packs.md) | How does a day of outcomes fit, and expire? |
 | | [applications](applications.md) | What did other people's ORMs and job queues need? |
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
