@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
@@ -24,7 +23,7 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	if c.triggersSkip(r, how.kinds) {
 		how.touch |= Locks
 	}
-	if r.GlobalKeys != nil && how.kinds&Insert != 0 {
+	if (r.GlobalKeys != nil || r.refers != nil) && how.kinds&Insert != 0 {
 		how.touch |= Claims
 	}
 	u.Footprint.Add(Footprint{r.OID: how.touch})
@@ -202,7 +201,7 @@ func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.
 func (r *Relation) cascadesFrom(parent *Relation, kinds Write) bool {
 	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool {
-		return k.Parent == parent.OID && (kinds&Delete != 0 && strings.ContainsAny(k.OnDelete, "cnd") || kinds&Update != 0 && strings.ContainsAny(k.OnUpdate, "cnd"))
+		return k.Parent == parent.OID && k.Acts(kinds)
 	})
 }
 

@@ -91,6 +91,7 @@ type Catalog struct {
 	hooks         Hooks
 	operatorNamed map[string][]Operator
 	tableKeys     map[string]TableKey
+	crossings     map[string]*Crossing
 	// fields and fired are made when first needed; see indexFields and indexTriggers.
 	fields func() map[string][]uint32
 	fired  func() map[uint32][]*Relation

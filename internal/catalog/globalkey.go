@@ -13,7 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// GlobalKey is a unique index of a distributed table that leaves out the shard key. Package globalkey enforces it.
+// GlobalKey is a unique index or an exclusion constraint of a distributed table that leaves out the shard key. Package globalkey enforces it.
 type GlobalKey struct {
 	// ID names its entries on all shards. It changes whenever they would, and equal indexes of a table share one.
 	ID    string
@@ -22,6 +22,8 @@ type GlobalKey struct {
 	// Predicate is that of a partial index, and NullsEqual is NULLS NOT DISTINCT.
 	Predicate  string
 	NullsEqual bool
+	// A Deferrable key has its entries brought up to date only when it is checked.
+	Exclusion, Deferrable bool
 	// Unfit, if set, completes "the index ..." and says why it cannot be enforced.
 	Unfit string
 	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
@@ -37,6 +39,8 @@ type KeyPart struct {
 	// Type names the type as which the index compares it. Enum is the actual type if that is anyenum.
 	Type string
 	Enum uint32
+	// Range names its type, if that is a built-in range whose values must not overlap.
+	Range string
 }
 
 // keySpellings has, by KeyPart.Type, SQL for a text that is the same for exactly the values
@@ -76,13 +80,13 @@ func (k *GlobalKey) Condition() string { return cmp.Or(k.Predicate, "true") }
 // Locates reports whether, between statements, each value of k has exactly one entry.
 func (c *Catalog) Locates(k *GlobalKey) bool {
 	_, hasEntries := c.tableKeys[k.ID]
-	return hasEntries && k.Built
+	return hasEntries && k.Built && !k.Exclusion && !k.Deferrable
 }
 
 // misfit completes "the index ..." and says why k cannot be enforced, or returns "".
 func (k *GlobalKey) misfit() string {
 	for _, p := range k.Parts {
-		if keySpellings[p.Type] == "" {
+		if keySpellings[p.Type] == "" && p.Range == "" {
 			return "compares values of type " + p.Type
 		}
 	}
@@ -131,10 +135,11 @@ func (c *Catalog) addGlobalKeys(r *Relation) {
 	}
 }
 
-// ChangesGlobalKeys reports whether code with this footprint may put a value into a global key, or take one out.
+// ChangesGlobalKeys reports whether code with this footprint may put a value into a global key or a Crossing, or take one out.
 func (c *Catalog) ChangesGlobalKeys(f Footprint) bool {
 	for oid, touch := range f {
-		if r := c.relationByOID[oid]; r != nil && r.GlobalKeys != nil && touch&(Claims|Removes) != 0 {
+		r := c.relationByOID[oid]
+		if r != nil && (r.GlobalKeys != nil && touch&(Claims|Removes) != 0 || r.refers != nil && touch&Claims != 0 || r.referred != nil && touch&Rekeys != 0) {
 			return true
 		}
 	}

@@ -14,6 +14,9 @@ func (c *Catalog) KeyTouch(r *Relation, write routine.Table) Touch {
 	if c.SeizedKeys(r, write) != nil {
 		touch |= Seizes
 	}
+	if c.assignsReference(r, write) {
+		touch |= Claims
+	}
 	return touch
 }
 

@@ -56,6 +56,7 @@ func (c *Catalog) derive() {
 			}
 		}
 	}
+	c.deriveCrossings()
 	c.deriveReach()
 	c.deriveHidden()
 	for _, r := range c.relations {
@@ -70,7 +71,9 @@ func (c *Catalog) derive() {
 			checkUnique(r)
 		}
 		for _, k := range r.ForeignKeys {
-			if parent := c.relationByOID[k.Parent]; parent != nil {
+			if x := r.CrossingOf(k.Name); x != nil {
+				c.checkCrossing(x)
+			} else if parent := c.relationByOID[k.Parent]; parent != nil {
 				checkForeignKey(r, parent, k)
 			}
 		}
@@ -116,7 +119,7 @@ func Colocated(child, parent *Relation, k ForeignKey) bool {
 func (c *Catalog) hasLooseKey(r *Relation) bool {
 	for _, child := range c.relations {
 		for _, k := range child.ForeignKeys {
-			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !Colocated(child, parent, k) {
+			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !Colocated(child, parent, k) && child.CrossingOf(k.Name) == nil {
 				return true
 			}
 		}
@@ -129,8 +132,9 @@ func checkForeignKey(child, parent *Relation, k ForeignKey) {
 		toGlobalKey := parent.Kind == Distributed && !slices.Contains(k.ParentColumns, parent.KeyColumn().Name)
 		o := Obstacle{
 			Passing: (child.Kind == Plain || parent.Kind == Plain) && !toGlobalKey,
-			Reason:  fmt.Sprintf("no shard can check the foreign key %s from the %s %s to the %s %s", k.Name, child.Kind, child.Name, parent.Kind, parent.Name),
-			Hint:    "Distribute both tables by columns that the foreign key pairs, make the referenced table a reference table, or drop the foreign key.",
+			Reason: fmt.Sprintf("no shard can check the foreign key %s from the %s %s to the %s %s, since %s",
+				k.Name, child.Kind, child.Name, parent.Kind, parent.Name, crossingMisfit(child, parent, k)),
+			Hint: "Distribute both tables by columns that the foreign key pairs, make the referenced table a reference table, or drop the foreign key.",
 		}
 		o.On, o.Columns = Insert|Update, k.Columns
 		child.obstruct(o)

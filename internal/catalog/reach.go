@@ -113,6 +113,10 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 		u.Reach, u.Why, f.hint = Unknown, why, hint
 		return u
 	}
+	if why, hint := c.awaitsCrossings(f.code, u.Footprint); why != "" {
+		u.Reach, u.Why, f.hint = Unknown, why, hint
+		return u
+	}
 	if f.code.Shows != "" {
 		u.Reach, u.Why, f.hint = Unknown, showsBackend(f.code), "Use current_setting."
 		return u

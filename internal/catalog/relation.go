@@ -67,6 +67,8 @@ type Relation struct {
 	// RowSecurity says that policies apply, Deferrable that a constraint is deferrable,
 	// and Rules that the relation has rules other than a view's own.
 	RowSecurity, Deferrable, Rules bool
+	// ForcesPolicies says that they apply to the owner too.
+	ForcesPolicies bool
 	// ColumnGrants says that some role has rights on single columns.
 	ColumnGrants bool
 	// Shared marks a sequence that other shards than 0 draw from; see Relation.DrawsAnywhere.
@@ -93,6 +95,8 @@ type Relation struct {
 	Through *Relation `json:"-"`
 
 	obstacles []Obstacle
+	// refers and referred are the Crossings whose child and whose parent it is.
+	refers, referred []*Crossing
 	// heirs are the OIDs of its partitions, and of the tables that inherit from it.
 	heirs []uint32
 	// freshDefaults are the columns whose defaults are routine.Fresh.
@@ -206,6 +210,14 @@ type ForeignKey struct {
 	OnUpdate, OnDelete string
 	// Sets lists the columns that ON DELETE SET changes, if not all.
 	Sets []string
+	// Place counts the table's older foreign keys.
+	Place int
+	// Deferred is INITIALLY DEFERRED. Inherited marks a part of a partitioned table's key, or of one that refers to such a table.
+	Deferrable, Deferred, NotValid, Unenforced, MatchFull, Inherited bool
+	// RestrictViolation says that RESTRICT has an error of its own, as it has from PostgreSQL 18 on.
+	RestrictViolation bool
+	// Watched is set if shards leave it to the gateway. It is the ID of the Crossing whose triggers they have, or "-" for none.
+	Watched string
 }
 
 // Trigger is a user's trigger.

@@ -34,10 +34,11 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	s.Fails("42501", "TABLE sluice.key_notes", "DELETE FROM sluice."+entries, "DROP TABLE sluice."+entries, "ALTER TABLE members DISABLE TRIGGER ALL")
 	s.Want("t", "SELECT sum(pg_total_relation_size(schemaname || '.' || tablename)) > 0 FROM pg_tables") // as tools ask
 	for _, call := range []string{
-		"pg_sluice.note('', 1, '', '', '')", "sluice.take_key_notes(false, '')", "sluice.claim_keys('', '{}', '{}', '')", "sluice.release_keys('', '{}', '{}', '')",
-		"sluice.reserve_keys('', '{}', '{}', '')", "sluice.find_key('', gen_random_uuid(), '')",
+		"pg_sluice.note('', 1, '', '', '', NULL)", "sluice.take_key_notes(false, '')", "sluice.claim_keys('', '{}', '{}', '')", "sluice.release_keys('', '{}', '{}', '')",
+		"sluice.reserve_keys('', '{}', '{}', '')", "sluice.find_keys('', '{}', '')", "sluice.change_ranges('', true, '[]', '')",
+		"sluice.watch_reference('members', '', '', '[]', '')", "sluice.run_for_key('members', '', '[]', '')", "sluice.make_runners()",
 		"sluice.empty_keys('{}', '')",
-		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '', '', '')", "sluice.note_rows('members', '', '', '')", "sluice.allow_for_strays()",
+		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '[]', '', '')", "sluice.note_rows('members', '', 1, '', '')", "sluice.allow_for_strays()",
 	} {
 		s.superuser(0).Fails("42501", "SET SESSION AUTHORIZATION sluice; SELECT "+call)
 	}

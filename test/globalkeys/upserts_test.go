@@ -16,7 +16,8 @@ import (
 const upsert = "INSERT INTO members VALUES (%d, '%s', DEFAULT, 1) ON CONFLICT (email) DO UPDATE SET visits = members.visits + 1"
 
 // together runs six sessions, two at each level and two in autocommit. Each step is one transaction, which is reported if it commits.
-func (s scene) together(steps int, step func(testcluster.Session, *rand.Rand) (committed func(), err error)) {
+// It may violate a constraint only if there is something to tell of that.
+func (s scene) together(steps int, step func(testcluster.Session, *rand.Rand) (committed func(), err error), violated ...func()) {
 	var all sync.WaitGroup
 	for i := range 6 {
 		session, random := s.cluster.Session(s.T, i%2), rand.New(rand.NewPCG(2, uint64(i)))
@@ -33,6 +34,8 @@ func (s scene) together(steps int, step func(testcluster.Session, *rand.Rand) (c
 				}
 				if err == nil && committed != nil {
 					committed()
+				} else if strings.HasPrefix(testcluster.SQLState(err), "235") && violated != nil {
+					violated[0]()
 				} else if err != nil && testcluster.SQLState(err) != "40001" {
 					s.T.Error(err)
 					return

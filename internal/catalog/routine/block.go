@@ -208,7 +208,8 @@ func (b block) statement(kind string, s node) (read []string) {
 		b.Notices = b.Notices || number(s["elog_level"]) < errorLevel
 		return nil
 	case "condition":
-		b.CatchesDuplicates = b.CatchesDuplicates || catchesDuplicates(s["condname"])
+		b.CatchesDuplicates = b.CatchesDuplicates || catches(s["condname"], "unique_violation", "23505", "exclusion_violation", "23P01")
+		b.CatchesOrphans = b.CatchesOrphans || catches(s["condname"], "foreign_key_violation", "23503", "restrict_violation", "23001")
 		return nil
 	case "stmt_commit", "stmt_rollback": // PostgreSQL refuses them, since a shard's transaction is never the procedure's own
 	case "", "stmt_block", "stmt_if", "if_elsif", "stmt_case", "case_when", "stmt_loop", "stmt_while", "stmt_exit", "stmt_return_next",

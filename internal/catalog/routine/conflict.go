@@ -29,8 +29,8 @@ func ConflictOf(insert *pg.InsertStmt) *Conflict {
 	return c
 }
 
-// catchesDuplicates reports whether a condition of an exception handler covers a unique violation.
-func catchesDuplicates(condition any) bool {
+// catches reports whether a condition of an exception handler covers one of these violations of a constraint.
+func catches(condition any, violations ...string) bool {
 	name, _ := condition.(string)
-	return slices.Contains([]string{"others", "unique_violation", "integrity_constraint_violation", "23505", "23000"}, name)
+	return slices.Contains(violations, name) || slices.Contains([]string{"others", "integrity_constraint_violation", "23000"}, name)
 }

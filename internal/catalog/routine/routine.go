@@ -47,8 +47,9 @@ type Code struct {
 	LocksRows, LocksTables bool
 	// SetsConstraints says that it has SET CONSTRAINTS.
 	SetsConstraints bool
-	// CatchesDuplicates says that it has an exception handler which covers a unique violation.
-	CatchesDuplicates bool
+	// CatchesDuplicates says that it has an exception handler which covers the violation of a unique key or an
+	// exclusion constraint, and CatchesOrphans one for that of a foreign key.
+	CatchesDuplicates, CatchesOrphans bool
 	// SetsDefault says that it has the keyword DEFAULT.
 	SetsDefault bool
 	// Notices says that it sends messages other than errors.

@@ -1,9 +1,13 @@
--- Unique keys that do not include the shard key; see package globalkey.
+-- Unique keys and exclusion constraints that do not include the shard key; see package globalkey.
 
 -- Their indexes.
 CREATE VIEW sluice.global_indexes AS
-SELECT i.*, k.atttypid AS shard_key_type FROM pg_index i JOIN sluice.shard_keys k ON relation = indrelid
-WHERE indisunique AND NOT indisexclusion AND k.attnum <> ALL (indkey[:indnkeyatts - 1]);
+SELECT i.*, k.atttypid AS shard_key_type, k.attname AS shard_key, c.oid AS constraint_oid, coalesce(condeferrable, false) AS condeferrable, condeferred, conexclop
+FROM pg_index i JOIN sluice.shard_keys k ON relation = indrelid
+LEFT JOIN pg_constraint c ON (conrelid, conindid) = (indrelid, indexrelid) AND contype IN ('p', 'u', 'x')
+WHERE CASE WHEN indisexclusion
+  THEN NOT EXISTS (SELECT FROM generate_series(0, indnkeyatts - 1) n JOIN pg_operator o ON o.oid = conexclop[n + 1] WHERE indkey[n] = k.attnum AND oprname = '=')
+  ELSE indisunique AND k.attnum <> ALL (indkey[:indnkeyatts - 1]) END;
 
 CREATE FUNCTION pg_sluice.entries(key text) RETURNS text LANGUAGE sql IMMUTABLE RETURN 'sluice.' || quote_ident('entries_' || key);
 
@@ -19,7 +23,7 @@ CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
 $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
-CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text) RETURNS boolean LANGUAGE plpgsql
+CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[]) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
@@ -29,7 +33,7 @@ DECLARE
   owner CONSTANT bigint := sluice.text_hash(shard_key);
 BEGIN
   -- An upsert sends a row to the shard of the one in conflict, which may have gone. As in sluice.misplaced, no function can catch this.
-  IF change > 0 AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
+  IF change = 1 AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function or trigger gave a row a shard key that belongs on another shard',
       HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
   END IF;
@@ -38,7 +42,7 @@ BEGIN
     SET CONSTRAINTS sluice.keys_checked DEFERRED;
   END IF;
   INSERT INTO sluice.key_notes
-  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192));
+  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192), subject);
   RETURN false;
 END $$;
 
@@ -53,7 +57,7 @@ BEGIN
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   IF strpos(stack, chr(10)) = 0 THEN
-    PERFORM sluice.refuse('the transaction has changed a unique key that was not checked across shards', 'Write the table with INSERT, UPDATE, DELETE, MERGE or COPY.');
+    PERFORM sluice.refuse('the transaction has changed a key that was not checked across shards', 'Write the table with INSERT, UPDATE, DELETE, MERGE or COPY.');
   END IF;
   -- A function has run SET CONSTRAINTS in the middle of its statement.
   SET CONSTRAINTS sluice.keys_checked DEFERRED;
@@ -71,9 +75,9 @@ BEGIN
   END IF;
 END $$;
 
--- Returns what a statement's notes come to: first the values that rows have given up, and then those that they have got.
+-- Returns what a statement's notes come to, in the order of their events; see type event in package globalkey.
 -- A row of nulls ends a page that is not the last, and resume asks for the next.
-CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, claims boolean, shown text)
+CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, event integer, shown text, subject json)
   LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id_if_assigned();
@@ -86,18 +90,18 @@ BEGIN
     IF NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round) THEN
       RETURN;
     END IF;
-    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, change > 0, net.shown FROM (
-      SELECT n.key, n.digest, n.owner, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown
-      FROM sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3
-    ) net, generate_series(1, abs(change)) ORDER BY change > 0, noted;
+    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, CASE WHEN change < 0 THEN 0 ELSE kind END, net.shown, to_json(net.subject) FROM (
+      SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown
+      FROM sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3, 4, 5
+    ) net, generate_series(1, CASE WHEN kind = 1 THEN abs(change) ELSE 1 END) ORDER BY 4, noted;
   END IF;
   LOOP
-    FETCH rest INTO key, digest, owner, claims, shown;
+    FETCH rest INTO key, digest, owner, event, shown, subject;
     EXIT WHEN NOT FOUND;
     RETURN NEXT;
-    room := room - 100 - coalesce(octet_length(shown), 0);
+    room := room - 100 - coalesce(octet_length(shown), 0) - coalesce(octet_length(subject::text), 0);
     IF room < 0 THEN
-      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::boolean, NULL::text;
+      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::integer, NULL::text, NULL::json;
       RETURN;
     END IF;
   END LOOP;
@@ -134,37 +138,94 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION sluice.find_key(key text, digest uuid, token bytea) RETURNS TABLE (owner bigint, version xid) LANGUAGE plpgsql STABLE :PRIVILEGED AS $$
+CREATE FUNCTION sluice.find_keys(key text, digests uuid[], token bytea) RETURNS TABLE (digest uuid, owner bigint, version xid) LANGUAGE plpgsql STABLE :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  RETURN QUERY EXECUTE format('SELECT owner, xmin FROM %s WHERE digest = $1', pg_sluice.entries(key)) USING digest;
+  RETURN QUERY EXECUTE format('SELECT digest, owner, xmin FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) USING digests;
 END $$;
 
+-- While a key is being filled, a row may lack its entry, or share its value with a row that has one.
 CREATE FUNCTION sluice.release_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
-  deletion CONSTANT text := format('DELETE FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key));
+  deletion CONSTANT text := format('DELETE FROM %s USING unnest($1, $2) AS gone (d, o) WHERE digest = d AND owner = o', pg_sluice.entries(key));
   deleted bigint;
 BEGIN
   PERFORM sluice.authorize(token);
-  EXECUTE deletion USING digests;
+  EXECUTE deletion USING digests, owners;
   GET DIAGNOSTICS deleted = ROW_COUNT;
   IF deleted < cardinality(digests) THEN
     -- Unlike DELETE, this waits for an entry that is being committed, and fails with 40001 for one that the snapshot hides.
-    EXECUTE format('INSERT INTO %s SELECT unnest($1), 0 ON CONFLICT DO NOTHING', pg_sluice.entries(key)) USING digests;
-    EXECUTE deletion USING digests;
+    EXECUTE format('INSERT INTO %s SELECT unnest($1), unnest($2) ON CONFLICT DO NOTHING', pg_sluice.entries(key)) USING digests, owners;
+    EXECUTE deletion USING digests, owners;
   END IF;
 END $$;
 
--- The function of a key's triggers. Those for rows never come to call it. After TRUNCATE it marks the key as outdated.
+-- The same as claim_keys and release_keys for entries that have ranges, given as objects.
+CREATE FUNCTION sluice.change_ranges(key text, claims boolean, entries jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  insertion CONSTANT text := format('INSERT INTO %1$s SELECT * FROM jsonb_populate_recordset(NULL::%1$s, $1)', pg_sluice.entries(key));
+  deletion CONSTANT text := format('DELETE FROM %1$s e USING jsonb_populate_recordset(NULL::%1$s, $1) gone
+    WHERE e.address = gone.address AND e.range1 && gone.range1 AND (e = gone) IS TRUE', pg_sluice.entries(key));
+  changed bigint;
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE CASE WHEN claims THEN insertion ELSE deletion END USING entries;
+  GET DIAGNOSTICS changed = ROW_COUNT;
+  IF changed < jsonb_array_length(entries) THEN
+    EXECUTE insertion || ' ON CONFLICT DO NOTHING' USING entries;
+    EXECUTE deletion USING entries;
+  END IF;
+END $$;
+
+-- The function of a key's triggers. After TRUNCATE it marks the key as outdated. Those for rows call it only if their constraint
+-- is deferrable, and it then makes the note. That expression only converts columns to text, so no user's code runs here.
 CREATE FUNCTION pg_sluice.watch() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
+  IF tg_op = 'TRUNCATE' THEN
+    UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
+  ELSE
+    EXECUTE 'SELECT ' || tg_argv[1] USING NEW, OLD, tg_relid;
+  END IF;
   RETURN NULL;
+END $$;
+
+-- Whether such a note may show the session a table's values.
+CREATE FUNCTION pg_sluice.shows(target oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN (SELECT has_table_privilege(sluice.actor(), oid, 'SELECT') AND NOT relrowsecurity FROM pg_class WHERE oid = target);
+
+-- Makes a hidden trigger. With a constraint it lasts as long as that, and if it has something to evaluate later it is deferred with it.
+CREATE FUNCTION pg_sluice.add_trigger(target regclass, id text, name text, event text, condition text, later text, constraint_oid oid, always boolean)
+  RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  made oid;
+BEGIN
+  name := format('Key_sluice_%s_%s', id, name);
+  EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s %s EXECUTE FUNCTION pg_sluice.watch(%L, %L)',
+    name, event, target, coalesce('FOR EACH ROW WHEN (' || condition || ')', ''), id, coalesce(later, ''));
+  UPDATE pg_trigger SET tgisinternal = true, tgenabled = CASE WHEN always THEN 'A' ELSE 'O' END WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
+  -- It must not stand in the way of ALTER COLUMN.
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
+  UPDATE pg_trigger t SET tgconstraint = k.oid, tgdeferrable = condeferrable AND later IS NOT NULL, tginitdeferred = condeferred AND later IS NOT NULL
+  FROM pg_constraint k WHERE k.oid = constraint_oid AND t.oid = made;
+  INSERT INTO pg_depend SELECT 'pg_trigger'::regclass, made, 0, 'pg_constraint'::regclass, constraint_oid, 0, 'i' WHERE constraint_oid IS NOT NULL;
+  -- This makes the backend read the table's triggers again.
+  UPDATE pg_class SET relname = relname WHERE oid = target;
+END $$;
+
+CREATE FUNCTION pg_sluice.drop_trigger(trigger_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  t pg_trigger := (SELECT r FROM pg_trigger r WHERE oid = trigger_oid);
+BEGIN
+  IF t.tgdeferrable THEN -- this fails if it has yet to fire
+    EXECUTE format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', t.tgrelid::regclass, t.tgname);
+  END IF;
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = trigger_oid AND deptype = 'i';
+  EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid::regclass);
 END $$;
 
 -- A table's owner can rename these, so they go by their argument.
 CREATE VIEW sluice.key_triggers AS
-SELECT tgrelid, tgname, tgenabled, encode(rtrim(tgargs, '\x00'), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
+SELECT oid, tgrelid, tgname, tgenabled, tgconstraint, encode(substr(tgargs, 1, 24), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
 
 CREATE FUNCTION sluice.empty_keys(ids text[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
@@ -177,51 +238,43 @@ END $$;
 
 -- In this and the next two, the replication role spares each command the event triggers.
 CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
-DECLARE
-  t record;
 BEGIN
   PERFORM sluice.authorize(token);
-  FOR t IN SELECT tgname, tgrelid::regclass AS relation FROM sluice.key_triggers WHERE key = id LOOP
-    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.relation);
-  END LOOP;
+  PERFORM pg_sluice.drop_trigger(oid) FROM sluice.key_triggers WHERE key = id;
   DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(id)) AND deptype = 'e';
   EXECUTE 'DROP TABLE IF EXISTS ' || pg_sluice.entries(id);
 END $$;
 
--- Gives a key its triggers, with these conditions, and no entries. That locks the table against writers. It returns the table's size.
+-- Gives a key these triggers, and no entries. That locks the table against writers. It returns the table's size.
 -- Parsing the conditions runs no user's code, for a key that is not described as unfit.
-CREATE FUNCTION sluice.watch_key(target regclass, id text, on_insert text, on_update text, on_delete text, token bytea) RETURNS bigint
+CREATE FUNCTION sluice.watch_key(target regclass, id text, index name, triggers jsonb, columns text, token bytea) RETURNS bigint
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
 DECLARE
-  t record;
+  deferrable_constraint CONSTANT oid := (SELECT constraint_oid FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid
+    WHERE indrelid = target AND relname = index AND condeferrable);
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.forget_key(id, token);
-  FOR t IN SELECT format('Key_sluice_%s_%s', id, event) AS name, event, coalesce('FOR EACH ROW WHEN (' || condition || ')', '') AS scope
-    FROM (VALUES ('insert', on_insert), ('update', on_update), ('delete', on_delete), ('truncate', NULL)) AS e (event, condition)
-  LOOP
-    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s %s EXECUTE FUNCTION pg_sluice.watch(%L)', t.name, t.event, target, t.scope, id);
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target, t.name);
-    -- It must not stand in the way of ALTER COLUMN.
-    WITH hidden AS (UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = t.name RETURNING oid)
-    DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = (TABLE hidden) AND deptype = 'n';
-  END LOOP;
-  EXECUTE format('CREATE TABLE %s (digest uuid PRIMARY KEY, owner bigint NOT NULL) USING heap', pg_sluice.entries(id));
+  PERFORM pg_sluice.add_trigger(target, id, "Name", "Event", nullif("Condition", ''), "Later", deferrable_constraint, true)
+    FROM jsonb_to_recordset(triggers) AS t ("Name" text, "Event" text, "Condition" text, "Later" text);
+  -- The shard's own check could meet a stray, and the entries find all duplicates.
+  PERFORM pg_sluice.mute(deferrable_constraint, true) WHERE deferrable_constraint IS NOT NULL;
+  EXECUTE format('CREATE TABLE %s (%s) USING heap', pg_sluice.entries(id), columns);
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   RETURN pg_relation_size(target);
 END $$;
 
--- Notes the rows that a table has. The query gives an array for each, with the last three arguments of pg_sluice.note.
-CREATE FUNCTION sluice.note_rows(target regclass, id text, query text, token bytea) RETURNS void
+-- Notes the rows that a table has. The query gives an array for each, with the last four arguments of pg_sluice.note.
+CREATE FUNCTION sluice.note_rows(target regclass, id text, change integer, query text, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.open_stage(token);
   PERFORM sluice.run_as_owner(target, format('INSERT INTO sluice.stage (line) %s; SELECT NULL', query), 'pg_catalog');
-  PERFORM count(pg_sluice.note(id, 1, v[1], v[2], v[3])) FROM (SELECT line::text[] FROM sluice.stage OFFSET 0) AS rows (v);
+  PERFORM count(pg_sluice.note(id, change, v[1], v[2], v[3], nullif(v[4:], '{}'))) FROM (SELECT line::text[] FROM sluice.stage OFFSET 0) AS rows (v);
   PERFORM sluice.close_stage(token);
 END $$;
 
@@ -229,13 +282,15 @@ END $$;
 -- deleted it lets duplicates pass, as the index of a deferred constraint does, and the entries alone find them.
 CREATE FUNCTION sluice.allow_for_strays() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_index i SET indimmediate = NOT strays FROM sluice.layout, sluice.global_indexes g
-  WHERE g.indexrelid = i.indexrelid AND i.indimmediate = strays;
+  WHERE g.indexrelid = i.indexrelid AND i.indimmediate = strays AND NOT condeferrable;
 $$;
 
 -- Why the values of an index cannot be compared by their digests, or NULL. The gateway knows which types can.
 CREATE FUNCTION sluice.unfit_key(index oid) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT CASE
-    WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = indrelid AND conindid = index AND contype IN ('p', 'u') AND condeferrable) THEN 'is deferrable'
+    WHEN condeferrable AND tree <> '' THEN 'is deferrable and has an expression or a predicate'
+    WHEN EXISTS (SELECT FROM pg_operator o WHERE o.oid = ANY (conexclop) AND (o.oid >= 16384 OR oprname <> '=' AND oprcode <> 'range_overlaps'::regproc))
+      THEN 'has another operator than = and the && of ranges'
     WHEN EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic) THEN 'has a collation that lets different strings be equal'
     WHEN tree ~ ':varattno 0 ' THEN 'uses a whole row'
     -- PostgreSQL prints these without their operators, and would read others back.
@@ -248,25 +303,29 @@ CREATE FUNCTION sluice.unfit_key(index oid) RETURNS text LANGUAGE sql STABLE AS 
     -- Reading one may run a domain's check.
     WHEN EXISTS (SELECT FROM regexp_matches(tree, ':consttype ([0-9]{5,10}) ', 'g') used JOIN pg_type t ON t.oid = used[1]::oid
       JOIN pg_type part ON part.oid IN (t.oid, t.typelem) WHERE part.typtype NOT IN ('b', 'e')) THEN 'has a constant that is a row, a range or an array of a domain'
-  END FROM pg_index, concat(indexprs, indpred) AS tree WHERE indexrelid = index;
+  END FROM sluice.global_indexes, concat(indexprs, indpred) AS tree WHERE indexrelid = index;
 $$;
 
--- A key's id follows from all that decides its entries, and from no name. The gateway builds a key that has a new one.
+-- A key's id follows from all that decides its entries. The gateway builds a key that has a new one.
 CREATE FUNCTION sluice.describe_global_keys(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', relname, 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
       'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
+      'Exclusion', nullif(indisexclusion, false), 'Deferrable', nullif(condeferrable, false),
       'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A'))
     ORDER BY indexrelid) -- as PostgreSQL checks them
   FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid, LATERAL (
     SELECT jsonb_agg(jsonb_build_object('SQL', pg_get_indexdef(indexrelid, n + 1, false), 'Label', pg_get_indexdef(indexrelid, n + 1, true),
-        'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN (sluice.base_type(stored.atttypid, -1)).base::bigint END) ORDER BY n) AS parts,
-      string_agg(concat_ws(' ', indkey[n], typname, source.atttypid), ' ' ORDER BY n) AS columns
+        'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN base::bigint END,
+        'Range', (SELECT r.typname FROM pg_type r WHERE r.oid = base AND base < 16384 AND oprname = '&&')) ORDER BY n) AS parts,
+      string_agg(concat_ws(' ', indkey[n], typname, source.atttypid, oprname, CASE WHEN condeferrable THEN source.attname END), ' ' ORDER BY n) AS columns
     FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n] JOIN pg_type t ON t.oid = opcintype
     JOIN pg_attribute stored ON (stored.attrelid, stored.attnum) = (indexrelid, n + 1)
     LEFT JOIN pg_attribute source ON (source.attrelid, source.attnum) = (target, indkey[n])
+    LEFT JOIN pg_operator op ON op.oid = conexclop[n + 1], sluice.base_type(coalesce(source.atttypid, stored.atttypid), -1)
   ) p, LATERAL (
     SELECT left(replace(pg_sluice.digest(concat_ws(';', target, shard_key_type, columns, indnullsnotdistinct,
+      CASE WHEN condeferrable THEN concat(constraint_oid, condeferred, shard_key) END, -- such a trigger has the columns' names
       regexp_replace(concat(indexprs, ';', indpred), ':(location|list_start|list_end) -?[0-9]+', '', 'g')))::text, '-', ''), 24) AS id
   ) named
   WHERE indrelid = target AND NOT (sluice.is_scaffold(relname) AND (relname ^@ 'sluice_building_' OR NOT indisvalid)));

@@ -130,10 +130,7 @@ BEGIN
     'Key', (SELECT count(*) FROM pg_attribute WHERE attrelid = target AND attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped),
     'KeyNumber', placement.objsubid,
     'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
-    'ForeignKeys', (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
-        'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
-        'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols)) ORDER BY conname)
-      FROM pg_constraint WHERE conrelid = target AND contype = 'f'),
+    'ForeignKeys', sluice.describe_references(target),
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
         'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
@@ -149,6 +146,7 @@ BEGIN
       JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
       WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
+    'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
     'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),

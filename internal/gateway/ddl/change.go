@@ -234,6 +234,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.repair(); err != nil {
 		return err
 	}
+	if err := c.keepCrossings(); err != nil {
+		return err
+	}
 	if err := c.keepGlobalKeys(); err != nil {
 		return err
 	}

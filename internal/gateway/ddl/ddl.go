@@ -156,7 +156,10 @@ func (c *change) run() error {
 	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
 		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
 	}
-	if c.isOfPartitioned(c.restoredPendingKey()) {
+	if c.uncheckedKeys() != nil || c.validatedKeys() != nil {
+		return c.runGuarded(single, c.alterCrossings)
+	}
+	if c.isOfPartitioned(c.partitionedKey()) {
 		return c.runGuarded(single, c.addPartitionedPendingKey)
 	}
 	if concernsLargeObject(c.Tree) {

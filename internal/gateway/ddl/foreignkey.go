@@ -37,7 +37,10 @@ func (c *change) explainForeignKey(err error) error {
 		keys = slices.DeleteFunc(added, func(k catalog.ForeignKey) bool { return k.Name != "" })
 	}
 	for _, k := range keys {
-		if parent := c.before.RelationByOID(k.Parent); parent != nil && !catalog.Colocated(child, parent, k) {
+		if parent := c.before.RelationByOID(k.Parent); parent != nil && catalog.Crosses(child, parent, k) {
+			return sqlerr.Unsupported("Add the key with an ALTER TABLE ... ADD CONSTRAINT of its own, which names it and the referenced columns.",
+				"this statement cannot check the rows of %s against those of %s on other shards", child.Name, parent.Name)
+		} else if parent != nil && !catalog.Colocated(child, parent, k) {
 			return sqlerr.Unsupported("Distribute both tables by columns that the foreign key pairs, or make the referenced table a reference table.",
 				"no shard can check a foreign key from the %s %s to the %s %s", child.Kind, child.Name, parent.Kind, parent.Name)
 		}

@@ -41,7 +41,7 @@ func (c *change) restoredPendingKey() *pg.Constraint {
 	}
 	key := added[0].Def.GetConstraint()
 	child, parent := c.relation(alter.Relation), c.relation(key.GetPktable())
-	if child != nil && parent != nil && (child.Spread() && parent.Kind == catalog.Plain || child.Kind == catalog.Plain && parent.Kind == catalog.Distributed) {
+	if child != nil && parent != nil && !c.crosses(added[0]) && (child.Spread() && parent.Kind == catalog.Plain || child.Kind == catalog.Plain && parent.Kind == catalog.Distributed) {
 		return key
 	}
 	return nil
@@ -60,6 +60,14 @@ func (c *change) skipPendingCheck() (err error) {
 	return err
 }
 
+// partitionedKey returns the one foreign key that the statement adds, if that is pending or spans shards.
+func (c *change) partitionedKey() *pg.Constraint {
+	if added := c.commands(pg.AlterTableType_AT_AddConstraint); len(added) == 1 && len(c.Tree.GetAlterTableStmt().Cmds) == 1 && c.crosses(added[0]) {
+		return added[0].Def.GetConstraint()
+	}
+	return c.restoredPendingKey()
+}
+
 // isOfPartitioned reports whether such a key is a partitioned table's, spelled out as a dump does. Before 18, PostgreSQL has no NOT VALID for those.
 func (c *change) isOfPartitioned(key *pg.Constraint) bool {
 	return key != nil && !key.SkipValidation && key.Conname != "" && len(key.PkAttrs) == len(key.FkAttrs) && c.relation(c.Tree.GetAlterTableStmt().Relation).Partitioned
@@ -70,7 +78,7 @@ func (c *change) addPartitionedPendingKey() error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	key := c.restoredPendingKey()
+	key := c.partitionedKey()
 	if !c.isOfPartitioned(key) { // other DDL came first
 		return c.everywhere(single)
 	}

@@ -68,6 +68,8 @@ type Env struct {
 	// Sent, unless nil, gets each shard to which statements are sent.
 	Sent map[int]bool
 
+	// deferring has the shards on which the transaction may have deferred the check of a key that spans shards.
+	deferring map[int]bool
 	// near is one more than the shard last used alone, or zero.
 	near int
 }

@@ -7,8 +7,9 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // A statement that may change a global key runs by itself. Run.send notes the shards on which it writes, and keeps
@@ -21,21 +22,43 @@ type keyWrites struct {
 	shards []int
 	// noteless says that the statement changes no key, and only has to run by itself.
 	noteless bool
-	result   checked
+	// deferring, unless nil, is the session's. It gets the shards too.
+	deferring map[int]bool
+	// acting says that the checker's next parts are a foreign key's action.
+	acting bool
+	result checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error
 }
 
 func (r *Run) newKeyWrites() *keyWrites {
-	return &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel}}
+	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
+	if n := len(r.jobs); n > 0 && r.env.Catalog.DefersKeys(r.jobs[n-1].statement.Plan.Reached()) {
+		if r.session.deferring == nil {
+			r.session.deferring = map[int]bool{}
+		}
+		w.deferring = r.session.deferring
+	}
+	return w
 }
 
-func (w *keyWrites) add(parts []txn.Statement) {
-	for i := range parts {
-		if parts[i].Changes() && !w.noteless && !slices.Contains(w.shards, parts[i].Shard) {
-			w.shards = append(w.shards, parts[i].Shard)
-		}
+// add notes the shard of a part that may write users' rows.
+func (w *keyWrites) add(part *txn.Statement) {
+	if !part.Changes() || w.noteless {
+		return
 	}
+	if !slices.Contains(w.shards, part.Shard) {
+		w.shards = append(w.shards, part.Shard)
+	}
+	if w.deferring != nil {
+		w.deferring[part.Shard] = true
+	}
+}
+
+// planAction is globalkey.Checker.Plan.
+func (r *Run) planAction(sql string) (shardwire.Statement, error) {
+	r.keyWrites.acting = true
+	return plan.Action(r.env.Catalog, sql)
 }
 
 // checkGlobalKeys follows the last part of any statement that may write.
@@ -53,10 +76,16 @@ func (r *Run) checkGlobalKeys() error {
 	return err
 }
 
+// updateEntries goes on for as long as the actions of foreign keys write more rows.
 func (r *Run) updateEntries() error {
-	shards := r.keyWrites.shards
-	r.keyWrites.shards = nil
-	return r.keyWrites.checker.Check(shards)
+	for w := r.keyWrites; len(w.shards) > 0; {
+		shards := w.shards
+		w.shards = nil
+		if err := w.checker.Check(shards); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withKeysChecked returns the result of a statement, or of its latest FETCH, as the client may get it.
@@ -91,11 +120,16 @@ func (c *checked) Next() ([]byte, error) {
 	for c.at < c.kept.Len() {
 		messages, err := c.nextChunk()
 		if c.err != nil {
-			messages = onlyNotices(messages)
+			messages = globalkey.OnlyNotices(messages)
 		}
 		if len(messages) > 0 || err != nil {
 			return messages, err
 		}
+	}
+	if checker := &c.run.keyWrites.checker; checker.Notices != nil {
+		notices := checker.Notices
+		checker.Notices = nil
+		return notices, nil
 	}
 	return nil, c.err
 }
@@ -142,15 +176,4 @@ func (c *checked) drop() {
 	if c.kept != nil {
 		c.kept.Truncate(0)
 	}
-}
-
-// onlyNotices drops, in place, what PostgreSQL would not have sent before an error.
-func onlyNotices(messages []byte) []byte {
-	kept := messages[:0]
-	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
-		if m.Type() == noticeResponse {
-			kept = append(kept, m...)
-		}
-	}
-	return kept
 }

@@ -116,7 +116,13 @@ func (r *Run) send(b txn.Batch) (err error) {
 		}
 	}
 	if r.keyWrites != nil {
-		r.keyWrites.add(r.parts)
+		for i := range r.parts {
+			r.keyWrites.add(&r.parts[i])
+		}
+	} else if !r.env.txn.Started() {
+		r.session.deferring = nil // those were an earlier attempt's
+	}
+	if r.keyWrites != nil || len(r.session.deferring) > 0 {
 		b.Commit, b.Followed = false, true
 	}
 	r.batch, err = r.env.txn.send(b)
@@ -125,10 +131,17 @@ func (r *Run) send(b txn.Batch) (err error) {
 
 // sendSequel runs parts of the gateway's own at the end of a statement, and returns the messages of each.
 func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
-	for i := range parts {
-		parts[i].Joined = true
+	b := txn.Batch{Statements: parts, Schema: r.env.Catalog.Version, Followed: true, ChecksKeys: true}
+	if r.env.Catalog.Deferrable {
+		b.Flags = shardwire.Deferrable
 	}
-	return r.env.exchange(txn.Batch{Statements: parts, Schema: r.env.Catalog.Version, Followed: true})
+	if w := r.keyWrites; w.acting {
+		w.acting, b.Times = false, r.times
+		for i := range parts {
+			w.add(&parts[i])
+		}
+	}
+	return r.env.exchange(b)
 }
 
 // endBatch closes the batch, which frees r.parts for the next.

@@ -19,47 +19,86 @@ func Forget(id string) shardwire.Statement { return catalog.Privileged("forget_k
 // Empty returns the statement that follows TRUNCATE of these keys' tables.
 func Empty(ids []string) shardwire.Statement { return catalog.Privileged("empty_keys", arrayOf(ids)) }
 
+// firedRows has what pg_sluice.watch calls the rows of a trigger's condition.
+var firedRows = map[string]string{"new": "($1)", "old": "($2)"}
+
 // Watch returns the statement that starts a key anew on a shard, with no entries, and has all later writes noted.
 // Its result is the size of the table there.
 func Watch(k catalog.TableKey) (shardwire.Statement, error) {
-	was, err := captureOf(k, "old")
-	if err != nil {
-		return shardwire.Statement{}, err
+	triggers, err := triggersOf(k, "old", "new")
+	if err == nil && k.Deferrable {
+		var later []trigger
+		later, err = triggersOf(k, firedRows["old"], firedRows["new"])
+		for i := range later {
+			triggers[i].Condition, triggers[i].Later = triggers[i].guard, later[i].Condition
+		}
 	}
-	is, err := captureOf(k, "new")
+	triggers = append(triggers, trigger{Name: "truncate", Event: "truncate"})
+	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), entryColumns(k)), err
+}
+
+func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
+	was, err := captureOf(k, oldRow)
 	if err != nil {
-		return shardwire.Statement{}, err
+		return nil, err
 	}
-	const note = "CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s) END"
-	released := fmt.Sprintf(note, was.value, sqltext.Literal(k.ID), -1, was.shardKey, "NULL")
-	claimed := fmt.Sprintf(note, is.value, sqltext.Literal(k.ID), 1, is.shardKey, is.shown)
-	changed := fmt.Sprintf("CASE WHEN (%s, %s) IS DISTINCT FROM (%s, %s) THEN %s OR %s END", was.value, was.shardKey, is.value, is.shardKey, released, claimed)
-	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, claimed, changed, released), nil
+	is, err := captureOf(k, newRow)
+	if err != nil {
+		return nil, err
+	}
+	const note = "CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s) END"
+	releases := fmt.Sprintf(note, was.value, sqltext.Literal(k.ID), -1, was.shardKey, "NULL", was.ranges)
+	claims := fmt.Sprintf(note, is.value, sqltext.Literal(k.ID), 1, is.shardKey, is.shown, is.ranges)
+	changes := fmt.Sprintf("(%s, %s, %s) IS DISTINCT FROM (%s, %s, %s)", was.value, was.shardKey, was.ranges, is.value, is.shardKey, is.ranges)
+	return []trigger{
+		{Name: "insert", Event: "insert", Condition: claims, guard: "true"},
+		{Name: "update", Event: "update", Condition: fmt.Sprintf("CASE WHEN %s THEN %s OR %s END", changes, releases, claims), guard: changes},
+		{Name: "delete", Event: "delete", Condition: releases, guard: "true"},
+	}, nil
+}
+
+// entryColumns defines a key's table. With ranges, the digest is that of the other
+// parts, and is repeated as an address because PostgreSQL's own GiST can compare those.
+func entryColumns(k catalog.TableKey) string {
+	var columns, overlaps string
+	for i, p := range slices.DeleteFunc(slices.Clone(k.Parts), func(p catalog.KeyPart) bool { return p.Range == "" }) {
+		columns += fmt.Sprintf(", range%d %s", i+1, sqltext.Quote(p.Range))
+		overlaps += fmt.Sprintf(", range%d WITH &&", i+1)
+	}
+	if columns == "" {
+		return "digest uuid PRIMARY KEY, owner bigint NOT NULL"
+	}
+	return "digest uuid NOT NULL, owner bigint NOT NULL, address inet" + columns + ", EXCLUDE USING gist (address inet_ops WITH =" + overlaps + ")"
 }
 
 // NoteRows returns the statement that notes a key's values in all the rows that a shard has.
 func NoteRows(k catalog.TableKey) (shardwire.Statement, error) {
 	row, err := captureOf(k, "stored")
-	query := fmt.Sprintf("SELECT ARRAY[%s, %s, %s]::text FROM ONLY %s stored WHERE %[1]s IS NOT NULL", row.value, row.shardKey, row.shown, k.Table.QualifiedName())
-	return catalog.Privileged("note_rows", k.Table.QualifiedName(), k.ID, query), err
+	query := fmt.Sprintf("SELECT (ARRAY[%s, %s, %s] || %s)::text FROM ONLY %s stored WHERE %[1]s IS NOT NULL",
+		row.value, row.shardKey, row.shown, row.ranges, k.Table.QualifiedName())
+	return catalog.Privileged("note_rows", k.Table.QualifiedName(), k.ID, "1", query), err
 }
 
-// capture is the SQL for what a note says of a row. Each is a text.
+// capture is the SQL for what a note says of a row.
 type capture struct {
-	// value is the same for the rows that the index takes for equal, and NULL for one that conflicts with none.
+	// value is a text that is the same for the rows that the index takes for equal, and NULL for one that conflicts with none.
 	value    string
 	shardKey string
 	// shown is NULL if PostgreSQL would hide the value from the role.
 	shown string
+	// ranges is an array of texts, or NULL. It has the parts that must not overlap, which are not in value.
+	ranges string
 }
 
 func captureOf(k catalog.TableKey, row string) (c capture, err error) {
 	counts, visible := []string{k.Condition()}, []string{"NOT row_security_active(tableoid)"}
-	var spelled, shown []string
+	var spelled, shown, ranges []string
 	for _, p := range k.Parts {
-		spelled = append(spelled, bytewise(p.Spelling()))
 		shown = append(shown, bytewise(fmt.Sprintf("CASE WHEN (%s) IS NULL THEN 'null' ELSE concat(%[1]s) END", p.SQL)))
-		if !k.NullsEqual {
+		if p.Range != "" {
+			typed := fmt.Sprintf("(%s)::%s", p.SQL, sqltext.Quote(p.Range))
+			ranges, counts = append(ranges, bytewise("sluice.spell("+typed+")")), append(counts, "NOT isempty("+typed+")")
+		} else if spelled = append(spelled, bytewise(p.Spelling())); !k.NullsEqual {
 			counts = append(counts, "("+p.SQL+") IS NOT NULL")
 		}
 		if p.Column == 0 {
@@ -68,15 +107,21 @@ func captureOf(k catalog.TableKey, row string) (c capture, err error) {
 			visible = append(visible, fmt.Sprintf("has_column_privilege(tableoid, %d::int2, 'SELECT')", p.Column))
 		}
 	}
+	if row == firedRows["new"] || row == firedRows["old"] {
+		visible = []string{"pg_sluice.shows($3)"}
+	}
 	// Unlike AND, CASE keeps an expression from the rows that the predicate leaves out.
-	c.value = "ARRAY[" + strings.Join(spelled, ", ") + "]::text"
+	c.value, c.ranges = "ARRAY["+strings.Join(spelled, ", ")+"]::text[]::text", "NULL::text[]"
+	if ranges != nil {
+		c.ranges = "CASE WHEN " + k.Condition() + " THEN ARRAY[" + strings.Join(ranges, ", ") + "] END"
+	}
 	for _, condition := range slices.Backward(counts) {
 		c.value = "CASE WHEN " + condition + " THEN " + c.value + " END"
 	}
 	column := k.Table.KeyColumn()
 	c.shardKey = "sluice.key_text(" + column.Base.Hashable(sqltext.Quote(column.Name)) + ")"
 	c.shown = "CASE WHEN " + strings.Join(visible, " AND ") + " THEN concat_ws(', ', " + strings.Join(shown, ", ") + ") END"
-	for _, sql := range []*string{&c.value, &c.shardKey, &c.shown} {
+	for _, sql := range []*string{&c.value, &c.shardKey, &c.shown, &c.ranges} {
 		if *sql, err = ofRow(bytewise(*sql), row); err != nil {
 			return capture{}, err
 		}

@@ -32,8 +32,8 @@ type fakeShards struct {
 	entries [3]map[string]string
 }
 
-func (f *fakeShards) note(shard, value int, claims string) {
-	row := pgwire.AppendRow(nil, []byte("abc"), []byte(digestOf(value)), []byte(strconv.Itoa(shard)), []byte(claims), []byte(strconv.Itoa(value)))
+func (f *fakeShards) note(shard, value int, e event) {
+	row := pgwire.AppendRow(nil, []byte("abc"), []byte(digestOf(value)), []byte(strconv.Itoa(shard)), fmt.Append(nil, e), []byte(strconv.Itoa(value)), nil)
 	f.notes[shard] = append(f.notes[shard], row)
 }
 
@@ -46,7 +46,7 @@ func (f *fakeShards) send(parts []txn.Statement) ([][]byte, error) {
 		if notes := f.notes[s.Shard]; strings.Contains(s.SQL, "take_key_notes") {
 			size := min(2, len(notes))
 			if messages[i], f.notes[s.Shard] = slices.Concat(notes[:size]...), notes[size:]; size == 2 {
-				messages[i] = pgwire.AppendRow(messages[i], nil, nil, nil, nil, nil)
+				messages[i] = pgwire.AppendRow(messages[i], nil, nil, nil, nil, nil, nil)
 			}
 			continue
 		}
@@ -74,12 +74,12 @@ func TestOnlyTheStateAfterAStatementCounts(t *testing.T) {
 		var holders map[int]int
 		for range 3 {
 			for _, value := range slices.Sorted(maps.Keys(holders)) {
-				f.note(holders[value], value, "f")
+				f.note(holders[value], value, released)
 			}
 			holders = rapid.MapOfN(rapid.IntRange(0, 20), rapid.IntRange(0, 2), 1, -1).Draw(t, "each value's shard")
 			want, got := map[string]string{}, map[string]string{}
 			for _, value := range slices.Sorted(maps.Keys(holders)) {
-				f.note(holders[value], value, "t")
+				f.note(holders[value], value, claimed)
 				want[digestOf(value)] = strconv.Itoa(holders[value])
 			}
 			err := checker.Check([]int{0, 1, 2})
@@ -92,7 +92,7 @@ func TestOnlyTheStateAfterAStatementCounts(t *testing.T) {
 		}
 		taken := slices.Min(slices.Collect(maps.Keys(holders)))
 		for _, value := range []int{100, 101, 102, taken} {
-			f.note((holders[taken]+1)%3, value, "t")
+			f.note((holders[taken]+1)%3, value, claimed)
 		}
 		e := sqlerr.From(checker.Check([]int{0, 1, 2}))
 		if e.ConstraintName != "users_pkey" || e.Detail != fmt.Sprintf("Key (id)=(%d) already exists.", taken) {
@@ -110,7 +110,7 @@ func TestColumnsGetTheirRowsName(t *testing.T) {
 
 func FuzzPages(f *testing.F) {
 	var shards fakeShards
-	shards.note(0, 1, "t")
+	shards.note(0, 1, claimed)
 	f.Add(pgwire.AppendRow(shards.notes[0][0], nil, nil, nil, nil, nil))
 	checker := Checker{Catalog: testCatalog()}
 	f.Fuzz(func(t *testing.T, messages []byte) {

@@ -1,7 +1,10 @@
 package globalkey
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -35,7 +38,7 @@ func (c *Checker) batches(notes []note) (batches [][]*change) {
 	var changes []*change
 	byPlace := map[place]*change{}
 	for _, n := range notes {
-		to := place{c.Catalog.Ranges.Shard(n.Digest.hash()), n.Key, n.claims}
+		to := place{c.Catalog.Ranges.Shard(n.Digest.hash()), n.Key, n.event == claimed}
 		if byPlace[to] == nil {
 			byPlace[to] = &change{place: to}
 			changes = append(changes, byPlace[to])
@@ -58,11 +61,7 @@ func (c *Checker) write(notes []note) error {
 	for _, batch := range c.batches(notes) {
 		parts := make([]txn.Statement, len(batch))
 		for i, ch := range batch {
-			if ch.claims {
-				parts[i] = c.part(ch, "claim_keys")
-			} else {
-				parts[i] = c.part(ch, "release_keys")
-			}
+			parts[i] = c.part(ch, "")
 		}
 		if _, err := c.Run(parts); err != nil {
 			return c.explain(err, notes)
@@ -71,15 +70,36 @@ func (c *Checker) write(notes []note) error {
 	return nil
 }
 
-// part tells the shard's ledger of entries as if they were rows of the user's table, with their digests as shard keys.
-func (c *Checker) part(ch *change, function string) txn.Statement {
+// statement calls a function with the entries, by default the one that makes the change.
+func (ch *change) statement(function string) txn.Statement {
+	if ch.notes[0].subject != nil {
+		var entries []map[string]string
+		for _, n := range ch.notes {
+			entry := map[string]string{"digest": string(n.Digest), "owner": n.owner, "address": n.Digest.address().String()}
+			for i, text := range n.subject {
+				entry[fmt.Sprint("range", i+1)] = *text
+			}
+			entries = append(entries, entry)
+		}
+		return call(ch.shard, "change_ranges", ch.key.ID, strconv.FormatBool(ch.claims), asJSON(entries))
+	}
 	var digests, owners []string
-	var keys shardwire.Keys
 	for _, n := range ch.notes {
 		digests, owners = append(digests, string(n.Digest)), append(owners, n.owner)
+	}
+	if function == "" && ch.claims {
+		function = "claim_keys"
+	}
+	return call(ch.shard, cmp.Or(function, "release_keys"), ch.key.ID, arrayOf(digests), arrayOf(owners))
+}
+
+// part tells the shard's ledger of entries as if they were rows of the user's table, with their digests as shard keys.
+func (c *Checker) part(ch *change, function string) txn.Statement {
+	var keys shardwire.Keys
+	for _, n := range ch.notes {
 		keys.Add(shardwire.Keys{Hashes: []uint64{n.Digest.hash()}})
 	}
-	s := call(ch.shard, function, ch.key.ID, arrayOf(digests), arrayOf(owners))
+	s := ch.statement(function)
 	table := c.Catalog.Roots(ch.key.Table.OID)
 	// As locks they go by a table of their own, or a DELETE that asks every shard would seem to have freed them all.
 	locks := shardwire.Table(ch.key.Table.OID + 1)

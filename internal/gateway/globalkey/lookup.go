@@ -2,7 +2,9 @@ package globalkey
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -44,6 +46,12 @@ func arrayElement(value []byte) string {
 
 func (d Digest) hash() uint64 { return shardkey.Sum([]byte(d)) }
 
+func (d Digest) address() netip.Addr {
+	var bits [16]byte
+	_, _ = hex.Decode(bits[:], []byte(strings.ReplaceAll(string(d), "-", ""))) // PostgreSQL wrote it
+	return netip.AddrFrom16(bits)
+}
+
 // Spell returns the Spelling of the one value that a column of type t can have if it equals v. It declines if only PostgreSQL can tell.
 func Spell(t shardkey.Type, v shardkey.Value) (spelling []byte, ok bool) {
 	text, ok := t.Text(v)
@@ -69,12 +77,18 @@ type Entry struct {
 	version string
 }
 
-// Find returns the part that reads an entry by the statement's snapshot. ReadEntry takes its messages.
-func Find(cat *catalog.Catalog, k catalog.TableKey, d Digest) txn.Statement {
-	s := catalog.Privileged("find_key", k.ID, string(d))
-	s.Access = shardwire.Access{Proof: shardwire.Shallow, Traceless: true, NoCode: true, Sifted: true}
-	s.Access.Reads, s.Access.Keys.Hashes = cat.Roots(k.Table.OID), []uint64{d.hash()}
-	return txn.Statement{Statement: s, Shard: cat.Ranges.Shard(d.hash())}
+// Find returns the part that reads some entries of one shard. ReadEntry takes its messages, if it asks for one.
+func Find(cat *catalog.Catalog, k catalog.TableKey, digests ...Digest) txn.Statement {
+	access := plainAccess()
+	var texts []string
+	for _, d := range digests {
+		texts = append(texts, string(d))
+		access.Keys.Add(shardwire.Keys{Hashes: []uint64{d.hash()}})
+	}
+	s := catalog.Privileged("find_keys", k.ID, arrayOf(texts))
+	s.Access = access
+	s.Access.Reads = cat.Roots(k.Table.OID)
+	return txn.Statement{Statement: s, Shard: cat.Ranges.Shard(digests[0].hash())}
 }
 
 // ReadEntry reads the answer to Find.
@@ -83,11 +97,11 @@ func ReadEntry(messages []byte) (Entry, error) {
 	if err != nil || len(rows) == 0 {
 		return Entry{}, err
 	}
-	if len(rows[0]) != 2 {
+	if len(rows[0]) != 3 {
 		return Entry{}, errMalformed
 	}
-	owner, err := parseOwner(rows[0][0])
-	return Entry{true, owner, string(rows[0][1])}, err
+	owner, err := parseOwner(rows[0][1])
+	return Entry{true, owner, string(rows[0][2])}, err
 }
 
 func parseOwner(text []byte) (uint64, error) {

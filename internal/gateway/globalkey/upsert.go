@@ -43,7 +43,7 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 	for _, row := range rows {
 		for _, v := range row.Values {
 			if !wanted[v] {
-				wanted[v], notes = true, append(notes, note{Value: v, owner: formatOwner(row.Owner), claims: true})
+				wanted[v], notes = true, append(notes, note{Value: v, owner: formatOwner(row.Owner), event: claimed})
 			}
 		}
 	}
@@ -111,11 +111,11 @@ func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
 	return stored, nil
 }
 
-// readOwners reads rows of a digest and its owner.
+// readOwners reads rows that start with a digest and its owner.
 func readOwners(messages []byte, k catalog.TableKey, into map[Value]uint64) error {
 	rows, err := pgwire.Rows(messages)
 	for _, row := range rows {
-		if len(row) != 2 {
+		if len(row) < 2 {
 			return errMalformed
 		}
 		if into[Value{k, Digest(row[0])}], err = parseOwner(row[1]); err != nil {
@@ -131,11 +131,11 @@ func (c *Checker) redeem(notes []note) (due []note) {
 		return notes
 	}
 	for _, n := range notes {
-		if r, ok := c.reserved[n.Value]; ok && n.claims {
+		if r, ok := c.reserved[n.Value]; ok && n.event == claimed {
 			if delete(c.reserved, n.Value); r.owner == n.owner {
 				continue
 			}
-			r.claims = false
+			r.event = released
 			due = append(due, r)
 		}
 		due = append(due, n)
@@ -147,7 +147,7 @@ func (c *Checker) redeem(notes []note) (due []note) {
 func (c *Checker) cancelReserved() error {
 	unused := slices.Collect(maps.Values(c.reserved))
 	for i := range unused {
-		unused[i].claims = false
+		unused[i].event = released
 	}
 	c.reserved = nil
 	return c.write(unused)

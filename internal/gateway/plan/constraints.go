@@ -9,7 +9,8 @@ import (
 func (s source) setConstraints() *Query {
 	step := new(everyCopy(false))
 	step.SQL, step.Verbatim, step.Effect = s.sql, true, shardwire.Writes
-	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess()}
+	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess(),
+		ChangesGlobalKeys: s.catalog.Deferrable && len(s.catalog.TableKeys())+len(s.catalog.Crossings()) > 0}
 }
 
 // ConstraintsAccess returns the Access of SET CONSTRAINTS. That runs the checks that were deferred, which may look at any table.

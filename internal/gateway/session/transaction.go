@@ -140,6 +140,9 @@ func (s *session) commit() error {
 	if err = s.settlePortals(); err == nil && !ran && s.tx.writes > 0 {
 		err = s.locks.Confirm()
 	}
+	if err == nil && s.inTxn {
+		err = s.server.executor.CheckDeferred(&s.env)
+	}
 	if err == nil && s.tx.temporary {
 		err = s.dropTemporary()
 	}

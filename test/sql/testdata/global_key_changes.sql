@@ -60,8 +60,6 @@ DROP TABLE pass_copy
 -- What is not built.
 refused: DO $$BEGIN CREATE UNIQUE INDEX ON pass (color); EXCEPTION WHEN unique_violation THEN END$$
 refused: CREATE UNIQUE INDEX CONCURRENTLY ON pass (id, pin)
-refused: ALTER TABLE pass ADD UNIQUE (id, pin) DEFERRABLE
-refused: ALTER TABLE pass ADD EXCLUDE (id WITH =)
 refused: CREATE UNIQUE INDEX ON pass ((id::float8))
 refused: CREATE UNIQUE INDEX ON pass ((ARRAY[id]))
 CREATE FUNCTION doubled(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN 2 * $1
@@ -69,8 +67,4 @@ refused: CREATE UNIQUE INDEX ON pass (doubled(id))
 CREATE DOMAIN small AS int CHECK (doubled(VALUE) < 10)
 refused: CREATE UNIQUE INDEX ON pass (id) WHERE color = ANY ('{1}'::small[])
 
-refused: CREATE TABLE swipe (pass int REFERENCES pass)
-CREATE TABLE gate (id int PRIMARY KEY, site int)
-CREATE TABLE swipe (gate int REFERENCES gate)
-refused: SELECT create_distributed_table('gate', 'site')
 DROP SCHEMA global_key_changes CASCADE

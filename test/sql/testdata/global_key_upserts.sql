@@ -1,5 +1,6 @@
 -- ON CONFLICT on keys that leave out the shard key, and lookups by them.
-CREATE EXTENSION IF NOT EXISTS citext
+CREATE EXTENSION IF NOT EXISTS citext SCHEMA public
+SET search_path = global_key_upserts, public
 CREATE TYPE fan_state AS ENUM ('new', 'old ', 'gone')
 CREATE TABLE fan (id bigserial PRIMARY KEY, club int, email citext, card varchar(8) UNIQUE, visits int DEFAULT 0 CHECK (visits < 100), left_at date, UNIQUE (club, visits, card))
 CREATE UNIQUE INDEX fan_email ON fan (email) WHERE left_at IS NULL
@@ -74,3 +75,4 @@ INSERT INTO odd_key SELECT g, 'old ', 'a', g + 0.50, 'a0eebc99-9c0b-4ef8-bb6d-6b
 SELECT k FROM odd_key WHERE (s, c, n, u, t, d, b, f) = ('old ', 'a  ', 1.5, 'A0EEBC999c0b4ef8bb6d6bb9bd380a11', '2020-01-01 08:00+00', '2020-01-01', '\x00FF', 't')
 SELECT k FROM odd_key WHERE (s, c, n, u, t, d, b, f) = ('old ', 'a', 2.500, 'A0EEBC999c0b4ef8bb6d6bb9bd380a11', '2020-01-01 08:00+00', '2020-01-01', '\x00FF', true)
 INSERT INTO odd_key SELECT 5 - k, s, c, n, u, t, d, b, f FROM odd_key ON CONFLICT DO NOTHING
+DROP SCHEMA global_key_upserts CASCADE

@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardkey"
+)
+
+// Crossing is a foreign key whose rows may be on other shards than their parents. Package globalkey enforces it.
+type Crossing struct {
+	ForeignKey
+	// ID changes with anything that its triggers depend on.
+	ID string
+	// From and To are the child's and the parent's side.
+	From, To KeySide
+}
+
+// IsWatched reports whether shards have the right triggers. A partition that has partitions needs none.
+func (x *Crossing) IsWatched() bool {
+	return x.Watched == x.ID || x.Watched != "" && x.Inherited && x.From.Table.Partitioned
+}
+
+// KeySide is a table, and the columns that a foreign key has in it.
+type KeySide struct {
+	Table   *Relation
+	Columns []*Column
+}
+
+// ShardKey returns the position of the table's shard key among the columns, or -1.
+func (s KeySide) ShardKey() int {
+	if s.Table.Kind != Distributed {
+		return -1
+	}
+	return slices.Index(s.Columns, s.Table.KeyColumn())
+}
+
+// Names returns those of the columns.
+func (s KeySide) Names() (names []string) {
+	for _, c := range s.Columns {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+func sideOf(r *Relation, names []string) KeySide {
+	side := KeySide{Table: r}
+	for _, name := range names {
+		if i := r.ColumnIndex(name); i >= 0 {
+			side.Columns = append(side.Columns, &r.Columns[i])
+		}
+	}
+	return side
+}
+
+// Crossings returns them all by ID. The caller must not change the map.
+func (c *Catalog) Crossings() map[string]*Crossing { return c.crossings }
+
+// CrossingOf returns the one for a table's foreign key, or nil.
+func (r *Relation) CrossingOf(name string) *Crossing {
+	if i := slices.IndexFunc(r.refers, func(x *Crossing) bool { return x.Name == name }); i >= 0 {
+		return r.refers[i]
+	}
+	return nil
+}
+
+// Crosses reports whether a foreign key is, or would be, a Crossing.
+func Crosses(child, parent *Relation, k ForeignKey) bool {
+	return !Colocated(child, parent, k) && crossingMisfit(child, parent, k) == ""
+}
+
+// crossingMisfit says why a foreign key cannot be checked across shards, or returns "".
+func crossingMisfit(child, parent *Relation, k ForeignKey) string {
+	from, to := sideOf(child, k.Columns), sideOf(parent, k.ParentColumns)
+	switch {
+	case child.Kind == Reference:
+		return "a reference table can only refer to another"
+	case parent.Partitioned || k.Inherited && child.Parent == 0:
+		return "the referenced table is partitioned"
+	case child.ForcesPolicies || parent.ForcesPolicies:
+		return "one of the tables forces row security on its owner"
+	case k.MatchFull && len(k.Columns) > 1:
+		return "it is MATCH FULL"
+	case k.Unenforced:
+		return "it is NOT ENFORCED"
+	case len(from.Columns) == 0 || len(from.Columns) != len(to.Columns):
+		return "its columns do not match"
+	}
+	for i, a := range from.Columns {
+		b := to.Columns[i]
+		family, padded := a.Base.Family(), a.Base.OID == pgtype.BPCharOID
+		if family == shardkey.None || family == shardkey.Enum || family != b.Base.Family() || padded != (b.Base.OID == pgtype.BPCharOID) {
+			return fmt.Sprintf("it compares %s with %s", a.TypeName, b.TypeName)
+		}
+		if a.Nondeterministic || b.Nondeterministic {
+			return "it has a collation that lets different strings be equal"
+		}
+		if strings.Contains(k.OnDelete+k.OnUpdate, "d") && strings.Contains(a.Default, "(") {
+			return "shards might give different values for SET DEFAULT"
+		}
+	}
+	return ""
+}
+
+func (c *Catalog) deriveCrossings() {
+	c.crossings = map[string]*Crossing{}
+	for _, child := range c.relations {
+		child.refers, child.referred = nil, nil
+	}
+	for _, child := range c.relations {
+		for _, k := range child.ForeignKeys {
+			parent := c.relationByOID[k.Parent]
+			if parent == nil || !Crosses(child, parent, k) {
+				continue
+			}
+			x := &Crossing{ForeignKey: k, From: sideOf(child, k.Columns), To: sideOf(parent, k.ParentColumns)}
+			defining := fmt.Appendf(nil, "%d %q %q %q %v", child.OID, k.Name, k.Columns, k.ParentColumns, []any{k.OnDelete, k.OnUpdate, k.Deferrable, k.Deferred, k.Inherited})
+			for _, column := range slices.Concat(x.From.Columns, x.To.Columns) {
+				defining = fmt.Appendf(defining, " %d", column.Base.OID)
+			}
+			x.ID = fmt.Sprintf("%.12x", sha256.Sum256(defining))
+			c.crossings[x.ID], child.refers, parent.referred = x, append(child.refers, x), append(parent.referred, x)
+		}
+	}
+}
+
+// Acts reports whether a write of these kinds to the parent may change children.
+func (k ForeignKey) Acts(kinds Write) bool {
+	return kinds&Delete != 0 && strings.ContainsAny(k.OnDelete, "cnd") || kinds&Update != 0 && strings.ContainsAny(k.OnUpdate, "cnd")
+}
+
+// checkCrossing stops the writes whose triggers could tell that an action runs on each shard, and only when the statement has ended.
+func (c *Catalog) checkCrossing(x *Crossing) {
+	for _, kind := range []Write{Delete, Update} {
+		o := Obstacle{On: kind, Columns: x.ParentColumns, Hint: "Use NO ACTION, or distribute both tables by columns that the foreign key pairs."}
+		for _, t := range x.To.Table.Triggers {
+			if f := c.functionByOID[t.Function]; x.Acts(kind) && !t.Before && t.On&kind != 0 && f != nil && f.Footprint[x.From.Table.OID]&Reads != 0 {
+				o.Reason = fmt.Sprintf("trigger %s would read %s before the foreign key %s has changed it", t.Name, x.From.Table.Name, x.Name)
+				x.To.Table.obstruct(o)
+			}
+		}
+		for _, t := range x.From.Table.Triggers {
+			if x.Acts(kind) && t.Transition && t.On&(Delete|Update) != 0 && x.From.Table.Kind == Distributed {
+				o.Reason = fmt.Sprintf("trigger %s would not see all the rows that the foreign key %s changes", t.Name, x.Name)
+				x.To.Table.obstruct(o)
+			}
+		}
+	}
+}
+
+// assignsReference reports whether a write may give a row of r, or of an heir, another parent on another shard.
+func (c *Catalog) assignsReference(r *Relation, write routine.Table) bool {
+	return slices.ContainsFunc(r.refers, func(x *Crossing) bool { return c.changesAny(r, x.Columns, write) }) ||
+		write.Assigned != nil && r.hidesKeys() && len(c.crossings) > 0 ||
+		slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.assignsReference(c.relationByOID[oid], write) })
+}
+
+// awaitsCrossings says why code could only be right if foreign keys were enforced after each of its statements, or returns "".
+func (c *Catalog) awaitsCrossings(code *routine.Code, f Footprint) (why, hint string) {
+	for _, oid := range slices.Sorted(maps.Keys(f)) {
+		r := c.relationByOID[oid]
+		if r == nil {
+			continue
+		}
+		var concerned []*Crossing
+		if f[oid]&Rekeys != 0 {
+			concerned = r.referred
+		}
+		if i := slices.IndexFunc(concerned, func(x *Crossing) bool { return x.Acts(Delete|Update) && f[x.From.Table.OID]&Writes != 0 }); i >= 0 {
+			return "may set off the action of " + concerned[i].Name + ", whose rows are on other shards", "Send that statement from the client."
+		}
+		if f[oid]&Claims != 0 {
+			concerned = slices.Concat(concerned, r.refers)
+		}
+		if code.CatchesOrphans && len(concerned) > 0 {
+			return "could not catch a violation of " + concerned[0].Name + ", whose rows are on several shards",
+				"Catch other errors by name, and handle foreign_key_violation in the client."
+		}
+	}
+	return "", ""
+}
+
+// DefersKeys reports whether one of these relations has a deferrable global key, or is on either side of a deferrable Crossing.
+func (c *Catalog) DefersKeys(relations []uint32) bool {
+	deferrable := func(x *Crossing) bool { return x.Deferrable }
+	return c.Deferrable && slices.ContainsFunc(relations, func(oid uint32) bool {
+		r := c.relationByOID[oid]
+		return r != nil && (slices.ContainsFunc(r.refers, deferrable) || slices.ContainsFunc(r.referred, deferrable) ||
+			slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Deferrable }))
+	})
+}
+
+// DeferredParents returns the tables that the checks which shards defer by themselves may look at.
+func (c *Catalog) DeferredParents() (f Footprint) {
+	for _, r := range c.relations {
+		for _, k := range r.ForeignKeys {
+			if k.Deferrable && r.CrossingOf(k.Name) == nil {
+				f.Add(Footprint{k.Parent: Refers})
+				f.Add(Footprint{r.OID: Refers})
+			}
+		}
+	}
+	return f
+}

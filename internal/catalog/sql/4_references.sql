@@ -1,0 +1,93 @@
+-- Foreign keys whose rows may lie on different shards; see package globalkey. They use the notes of 4_global_keys.sql.
+
+-- Turns PostgreSQL's own triggers for a constraint off, or on again. Disabled ones would show in psql.
+CREATE FUNCTION pg_sluice.mute(constraint_oid oid, muted boolean) RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_trigger SET tgqual = (SELECT adbin FROM pg_attrdef WHERE adrelid = 'sluice.key_notes'::regclass AND muted)
+  WHERE tgconstraint = constraint_oid AND tgfoid < 16384 AND (tgqual IS NULL) = muted;
+  -- This makes backends read the tables' triggers again, and shard 0 describe them.
+  UPDATE pg_class c SET relname = relname FROM pg_constraint k WHERE k.oid = constraint_oid AND c.oid IN (conrelid, confrelid);
+$$;
+
+-- Gives a foreign key these triggers in place of those that it has. With none, PostgreSQL checks it again.
+CREATE FUNCTION sluice.watch_reference(child regclass, name name, id text, triggers jsonb, token bytea) RETURNS void
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica SET standard_conforming_strings = on AS $$
+DECLARE
+  k pg_constraint;
+BEGIN
+  PERFORM sluice.authorize(token);
+  SELECT * INTO STRICT k FROM pg_constraint WHERE conrelid = child AND conname = name;
+  EXECUTE format('LOCK ONLY %s, ONLY %s IN SHARE ROW EXCLUSIVE MODE', child, k.confrelid::regclass);
+  PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgconstraint = k.oid AND tgfoid = 'pg_sluice.watch'::regproc;
+  PERFORM pg_sluice.add_trigger(CASE WHEN "OnParent" THEN k.confrelid ELSE k.conrelid END, id, "Name", "Event", "Condition", "Later", k.oid, false)
+    FROM jsonb_to_recordset(nullif(triggers, 'null')) AS t ("OnParent" boolean, "Name" text, "Event" text, "Condition" text, "Later" text);
+  PERFORM pg_sluice.mute(k.oid, id <> ''), sluice.make_runners();
+END $$;
+
+-- Checks and actions run as the table's owner, as in PostgreSQL, since even planning them may run that role's code. Each such
+-- role has a copy of this function, which it cannot name. The statement qualifies all its names, and triggers get the path.
+CREATE FUNCTION pg_sluice.runner(statement text, subjects text[], path text) RETURNS bigint[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  found bigint[];
+BEGIN
+  PERFORM pg_catalog.set_config('search_path', path, true);
+  EXECUTE statement INTO found USING subjects;
+  RETURN found;
+END $$;
+
+-- The copies are written straight to pg_proc, so that they keep no role from being dropped.
+CREATE FUNCTION sluice.make_runners() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.runner'::regproc);
+  owners CONSTANT oid[] := ARRAY(SELECT relowner FROM pg_constraint k JOIN pg_class c ON c.oid IN (conrelid, confrelid)
+    WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc));
+BEGIN
+  DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace AND (proowner <> ALL (owners) OR prosrc <> copy.prosrc);
+  FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP
+    copy.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
+    copy.proname := 'run_as_' || copy.proowner;
+    copy.prosecdef := true;
+    INSERT INTO pg_proc SELECT copy.*;
+  END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.make_runners FROM PUBLIC;
+
+-- A role without the owner's rights must not choose what the names in the owner's triggers mean.
+CREATE FUNCTION pg_sluice.delegate(target text, statement text, columns jsonb, path text) RETURNS bigint[] LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0 AS $$
+DECLARE
+  owner CONSTANT oid := (SELECT relowner FROM pg_class WHERE oid = target::regclass);
+  found bigint[];
+BEGIN
+  EXECUTE format('SELECT pg_sluice.run_as_%s($1, $2, $3)', owner) INTO found USING statement,
+    ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c),
+    CASE WHEN pg_has_role(sluice.actor(), owner, 'USAGE') THEN path ELSE sluice.usual_path(target::regclass) || ', pg_temp' END;
+  RETURN found;
+END $$;
+
+-- Runs a statement on a table, with a matrix of texts as $1. It has no SET clause in order to read the path, so its names are bound now.
+CREATE FUNCTION sluice.run_for_key(target text, statement text, columns jsonb, token bytea) RETURNS jsonb LANGUAGE sql SECURITY DEFINER
+BEGIN ATOMIC
+  SELECT sluice.authorize(token);
+  SELECT to_jsonb(pg_sluice.delegate(target, statement, columns, current_setting('search_path')));
+END;
+
+-- Whether PostgreSQL would show the caller these columns of a table in an error.
+CREATE FUNCTION sluice.shows_key(schema name, relation name, columns jsonb) RETURNS boolean LANGUAGE sql STABLE
+  RETURN (SELECT bool_and(NOT row_security_active(c.oid) AND has_column_privilege(c.oid, name, 'SELECT'))
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, jsonb_array_elements_text(columns) name WHERE (nspname, relname) = (schema, relation));
+
+CREATE FUNCTION sluice.describe_references(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
+      'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
+      'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols),
+      'Place', (SELECT count(*) FROM pg_constraint WHERE conrelid = target AND contype = 'f' AND oid < k.oid),
+      'Deferrable', nullif(condeferrable, false), 'Deferred', nullif(condeferred, false), 'NotValid', nullif(NOT convalidated, false),
+      'Inherited', nullif(conparentid <> 0, false), 'MatchFull', nullif(confmatchtype = 'f', false),
+      'Unenforced', nullif(to_jsonb(k) -> 'conenforced' = 'false', false),
+      'RestrictViolation', nullif('r' IN (confupdtype, confdeltype) AND current_setting('server_version_num')::int >= 180000, false),
+      'Watched', (SELECT coalesce((SELECT min(key) FROM sluice.key_triggers WHERE tgconstraint = k.oid), '-')
+        FROM pg_trigger WHERE tgconstraint = k.oid AND tgfoid < 16384 HAVING bool_and(tgqual IS NOT NULL))) ORDER BY conname)
+    FROM pg_constraint k WHERE conrelid = target AND contype = 'f');
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.describe_references FROM PUBLIC;

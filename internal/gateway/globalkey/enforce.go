@@ -1,0 +1,234 @@
+package globalkey
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A foreign key is enforced as PostgreSQL does it, by queries. A new child locks its parent FOR KEY SHARE, until the commit.
+// Whoever removes that parent therefore waits for the child, and by the lock rule then sees it on whichever shard it is.
+//
+// A value breaks the key only if a child has it and no parent does, when it is checked. So a note may be outdated.
+
+// enforce deals with notes of one event of one key.
+func (c *Checker) enforce(x *catalog.Crossing, e event, subjects []subject) error {
+	of := x.To
+	if e == refers {
+		of = x.From
+	}
+	parents, children := search{c.Catalog, x.To, of, subjects}, search{c.Catalog, x.From, of, subjects}
+	if e == deleted || e == updated {
+		if err := c.act(x, e, children); err != nil || x.OnDelete != "d" && x.OnUpdate != "d" {
+			return err
+		} // the default may be the very value that has gone
+	}
+	tests := []func([]int) ([]int, error){
+		func(among []int) ([]int, error) { return c.withChildren(children, among) },
+		func(among []int) ([]int, error) { return c.withoutParent(parents, among) },
+	}
+	if e == refers {
+		slices.Reverse(tests)
+	} else if e == restricted {
+		tests = tests[:1]
+	}
+	broken := positionsOf(subjects)
+	for _, test := range tests {
+		var err error
+		if broken, err = test(broken); err != nil || len(broken) == 0 {
+			return err
+		}
+	}
+	return c.orphaned(x, e, subjects[broken[0]])
+}
+
+func positionsOf(subjects []subject) []int {
+	positions := make([]int, len(subjects))
+	for i := range positions {
+		positions[i] = i
+	}
+	return positions
+}
+
+// share is the positions of the subjects that a shard may have rows for, and the shard keys of those.
+type share struct {
+	positions []int
+	keys      shardwire.Keys
+}
+
+type shares map[int]*share
+
+func (s shares) add(shard, position int, keys shardwire.Keys) {
+	if s[shard] == nil {
+		s[shard] = new(share)
+	}
+	s[shard].positions = append(s[shard].positions, position)
+	s[shard].keys.Add(keys)
+}
+
+var anyKey = shardwire.Keys{All: true}
+
+// route sends each subject to all the shards that may have rows for it.
+func (s search) route(among []int) shares {
+	to, key := shares{}, s.in.ShardKey()
+	for _, at := range among {
+		if key >= 0 {
+			if hash, ok := s.in.Columns[key].Base.Hash(s.key(s.subjects[at], key)); ok {
+				to.add(s.cat.Ranges.Shard(hash), at, shardwire.Keys{Hashes: []uint64{hash}})
+				continue
+			}
+		}
+		for shard := 0; shard == 0 || shard < s.cat.Shards && s.in.Table.Kind == catalog.Distributed; shard++ {
+			to.add(shard, at, anyKey)
+		}
+	}
+	return to
+}
+
+// ask runs a statement on each share, with like's Effect and Access, and returns the positions that they give.
+// Unless it is Blind, it counts as a statement of its own, which sees the commits that earlier ones have waited for.
+func (c *Checker) ask(s search, to shares, like shardwire.Statement, sql func(match string) string) (found []int, err error) {
+	var parts []txn.Statement
+	for i, shard := range slices.Sorted(maps.Keys(to)) {
+		part := s.statement(sql(s.match(shard, c.Strays != nil && c.Strays(shard))), to[shard].positions)
+		part.Effect, part.Access = like.Effect, like.Access
+		part.Access.Keys.Add(to[shard].keys)
+		parts = append(parts, txn.Statement{Statement: part, Shard: shard, Joined: i > 0 || like.Access.Blind})
+	}
+	if parts == nil {
+		return nil, nil
+	}
+	answers, err := c.Run(parts)
+	if err != nil {
+		return nil, withoutContext(err)
+	}
+	for i, messages := range answers {
+		var numbers []int
+		rows, err := pgwire.Rows(messages)
+		if err != nil || len(rows) != 1 || len(rows[0]) != 1 || rows[0][0] != nil && json.Unmarshal(rows[0][0], &numbers) != nil {
+			return nil, errMalformed
+		}
+		for _, n := range numbers {
+			found = append(found, to[parts[i].Shard].positions[n-1])
+		}
+		c.Notices = append(c.Notices, OnlyNotices(messages)...)
+	}
+	slices.Sort(found)
+	return slices.Compact(found), nil
+}
+
+const keyShare = " FOR KEY SHARE OF t"
+
+// withChildren returns the subjects that some child has. It locks those children, and so waits for whoever is removing them.
+func (c *Checker) withChildren(s search, among []int) (_ []int, err error) {
+	like := shardwire.Statement{Access: plainAccess()}
+	like.Access.Reads = c.Catalog.Roots(s.in.Table.OID)
+	// Most searches find nothing, and need no branch.
+	if among, err = c.ask(s, s.route(among), like, func(match string) string { return s.query(match, "") }); err != nil {
+		return nil, err
+	}
+	like.Effect, like.Access.Refers = shardwire.Writes, like.Access.Reads
+	return c.ask(s, s.route(among), like, func(match string) string { return s.query(match, keyShare) })
+}
+
+// withoutParent returns the subjects that no parent has, and locks the others' parents.
+func (c *Checker) withoutParent(s search, among []int) ([]int, error) {
+	likely, err := c.locate(s, among)
+	if err == nil {
+		among, err = c.lockParents(s, likely, among)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.lockParents(s, s.route(among), among)
+}
+
+// lockParents returns those of some subjects that it has not found.
+func (c *Checker) lockParents(s search, to shares, among []int) ([]int, error) {
+	like := shardwire.Statement{Effect: shardwire.Writes, Access: plainAccess()}
+	like.Access.Blind, like.Access.Refers = true, c.Catalog.Roots(s.in.Table.OID)
+	found, err := c.ask(s, to, like, func(match string) string { return s.query(match, keyShare) })
+	return slices.DeleteFunc(slices.Clone(among), func(at int) bool {
+		_, ok := slices.BinarySearch(found, at)
+		return ok
+	}), err
+}
+
+// locate asks the entries of a global key where parents are likely to be. It names no shard keys, since the lock lets a row's key change.
+func (c *Checker) locate(s search, among []int) (shares, error) {
+	k, columns := c.keyOn(s.in)
+	if k.GlobalKey == nil {
+		return nil, nil
+	}
+	wanted, digests := map[Value][]int{}, map[int][]Digest{}
+	for _, at := range among {
+		spellings, known := make([][]byte, len(columns)), true
+		for i := 0; i < len(columns) && known; i++ {
+			spellings[i], known = Spell(s.in.Columns[columns[i]].Base, s.key(s.subjects[at], columns[i]))
+		}
+		if v := (Value{k, DigestOf(spellings)}); known {
+			shard := c.Catalog.Ranges.Shard(v.Digest.hash())
+			wanted[v], digests[shard] = append(wanted[v], at), append(digests[shard], v.Digest)
+		}
+	}
+	var parts []txn.Statement
+	for _, shard := range slices.Sorted(maps.Keys(digests)) {
+		part := Find(c.Catalog, k, digests[shard]...)
+		part.Joined, part.Access.Blind = true, true
+		parts = append(parts, part)
+	}
+	answers, err := c.Run(parts)
+	if err != nil {
+		return nil, withoutContext(err)
+	}
+	owners, to := map[Value]uint64{}, shares{}
+	for _, messages := range answers {
+		if err := readOwners(messages, k, owners); err != nil {
+			return nil, err
+		}
+	}
+	for v, owner := range owners {
+		for _, at := range wanted[v] {
+			to.add(c.Catalog.Ranges.Shard(owner), at, anyKey)
+		}
+	}
+	return to, nil
+}
+
+// keyOn returns a global key that locates the rows of a side, and each part's position among the side's columns.
+func (c *Checker) keyOn(side catalog.KeySide) (catalog.TableKey, []int) {
+	for i := range side.Table.GlobalKeys {
+		k := &side.Table.GlobalKeys[i]
+		var columns []int
+		for _, part := range k.Parts {
+			columns = append(columns, slices.IndexFunc(side.Columns, part.Compares))
+		}
+		if side.ShardKey() < 0 && c.Catalog.Locates(k) && k.Predicate == "" && !slices.Contains(columns, -1) {
+			return c.Catalog.TableKeys()[k.ID], columns
+		}
+	}
+	return catalog.TableKey{}, nil
+}
+
+// act carries out a key's action.
+func (c *Checker) act(x *catalog.Crossing, e event, s search) error {
+	columns, sets := s.assignments(x, e)
+	if key := x.From.ShardKey(); key >= 0 && slices.Contains(columns, x.Columns[key]) {
+		moving, err := c.withChildren(s, positionsOf(s.subjects))
+		if len(moving) > 0 {
+			return sqlerr.Unsupported("Delete those rows first, and insert them anew.", "the foreign key %s would change the shard key of %s", x.Name, x.From.Table.Name)
+		}
+		return err
+	}
+	like, err := c.Plan(s.standIn(columns))
+	if err == nil {
+		_, err = c.ask(s, s.route(positionsOf(s.subjects)), like, func(match string) string { return s.action(match, sets) })
+	}
+	return err
+}
