@@ -24,6 +24,8 @@ type GlobalKey struct {
 	NullsEqual bool
 	// A Deferrable key has its entries brought up to date only when it is checked.
 	Exclusion, Deferrable bool
+	// Filling says that it is being built concurrently: writes keep its entries, but older rows may have none yet.
+	Filling bool
 	// Unfit, if set, completes "the index ..." and says why it cannot be enforced.
 	Unfit string
 	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
@@ -80,7 +82,7 @@ func (k *GlobalKey) Condition() string { return cmp.Or(k.Predicate, "true") }
 // Locates reports whether, between statements, each value of k has exactly one entry.
 func (c *Catalog) Locates(k *GlobalKey) bool {
 	_, hasEntries := c.tableKeys[k.ID]
-	return hasEntries && k.Built && !k.Exclusion && !k.Deferrable
+	return hasEntries && k.Built && !k.Filling && !k.Exclusion && !k.Deferrable
 }
 
 // misfit completes "the index ..." and says why k cannot be enforced, or returns "".
@@ -95,8 +97,11 @@ func (k *GlobalKey) misfit() string {
 
 // checkUnique stops the writes to a distributed table whose unique keys or exclusion constraints cannot all be enforced.
 func checkUnique(r *Relation) {
-	key := r.KeyColumn().Name
-	for _, u := range r.Unique {
+	key, all := r.KeyColumn().Name, r.Unique
+	if k := r.fillingKey(); k != nil {
+		all = append(slices.Clip(all), Unique{Name: k.Name})
+	}
+	for _, u := range all {
 		o := Obstacle{On: Insert | Update, Hint: fmt.Sprintf("Add %s to the constraint or index, or use a reference table.", key)}
 		switch k := r.GlobalKey(u.Name); {
 		case k != nil && k.misfit() != "":
@@ -108,6 +113,13 @@ func checkUnique(r *Relation) {
 		}
 		r.obstruct(o)
 	}
+}
+
+func (r *Relation) fillingKey() *GlobalKey {
+	if i := slices.IndexFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Filling }); i >= 0 {
+		return &r.GlobalKeys[i]
+	}
+	return nil
 }
 
 // GlobalKey returns the one with this index's name, or nil.
@@ -129,7 +141,7 @@ func (c *Catalog) TableKeys() map[string]TableKey { return c.tableKeys }
 
 func (c *Catalog) addGlobalKeys(r *Relation) {
 	for i, k := range r.GlobalKeys {
-		if _, listed := c.tableKeys[k.ID]; !listed && !r.Partitioned && k.misfit() == "" {
+		if other, listed := c.tableKeys[k.ID]; (!listed || other.Filling) && !r.Partitioned && k.misfit() == "" {
 			c.tableKeys[k.ID] = TableKey{&r.GlobalKeys[i], r}
 		}
 	}
@@ -200,7 +212,7 @@ func (c *Catalog) handlesDuplicates(code *routine.Code, f Footprint) (why, hint 
 func (c *Catalog) SeizedOnOwnShard(f Footprint) (tables shardwire.Tables) {
 	for oid, touch := range f {
 		r := c.relationByOID[oid]
-		allGlobal := r != nil && r.GlobalKeys != nil && len(r.GlobalKeys) == len(r.Unique)
+		allGlobal := r != nil && r.GlobalKeys != nil && len(r.GlobalKeys) == len(r.Unique) && r.fillingKey() == nil
 		if touch&Seizes != 0 && !allGlobal {
 			tables.Add(c.Roots(oid))
 		}

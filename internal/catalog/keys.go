@@ -59,6 +59,9 @@ func (c *Catalog) freedKeys(r *Relation, write routine.Table) (touch Touch) {
 	if r.GlobalKeys != nil && c.changesAny(r, []string{r.KeyColumn().Name}, write) { // an entry has its row's shard key
 		touch |= Removes
 	}
+	if write.Assigned != nil && r.fillingKey() != nil { // any update claims the row's value
+		touch |= Removes
+	}
 	for _, u := range r.Unique {
 		if c.changesAny(r, u.Columns, write) {
 			touch |= Removes | Rekeys

@@ -124,6 +124,8 @@ func TestKeysAreBuiltAndEmptiedWhileOthersWrite(t *testing.T) {
 	defer finish()
 	for _, ddl := range []string{
 		"TRUNCATE members", "ALTER TABLE members DROP CONSTRAINT members_pkey", "ALTER TABLE members ADD PRIMARY KEY (id)",
+		"ALTER TABLE members DROP CONSTRAINT members_pkey", "CREATE UNIQUE INDEX CONCURRENTLY members_pkey ON members (id)",
+		"ALTER TABLE members ADD PRIMARY KEY USING INDEX members_pkey",
 		"ALTER TABLE members ALTER id TYPE int", "REINDEX TABLE CONCURRENTLY members", "CLUSTER members USING members_pkey",
 	} {
 		goOn()
@@ -131,5 +133,27 @@ func TestKeysAreBuiltAndEmptiedWhileOthersWrite(t *testing.T) {
 	}
 	goOn()
 	finish()
+	s.audit()
+}
+
+// The updates take rows to the first pages, which the build has passed by then.
+func TestAConcurrentBuildMissesNoRowThatMoves(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2})
+	s.RunEach("ALTER TABLE members DROP CONSTRAINT members_pkey, DROP CONSTRAINT members_email_key, ADD pad text DEFAULT repeat('x', 900)",
+		"INSERT INTO members SELECT g FROM generate_series(1, 12000) g", "DELETE FROM members WHERE club <= 2000", "VACUUM members")
+	var stop atomic.Bool
+	var writer sync.WaitGroup
+	session := s.cluster.Session(t, 1)
+	writer.Go(func() {
+		for club := 12000; !stop.Load() && club > 10000; club-- {
+			if _, err := session.Try("UPDATE members SET visits = 1 WHERE club = %d", club); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	s.RunEach("CREATE UNIQUE INDEX CONCURRENTLY ON members (id)")
+	stop.Store(true)
+	writer.Wait()
+	s.Want("0", "SELECT count(*) FROM pg_trigger WHERE tgname ~ 'filling$'")
 	s.audit()
 }

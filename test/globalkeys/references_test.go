@@ -109,7 +109,7 @@ func TestAForeignKeyGivesNoRoleNewRights(t *testing.T) {
 	if e := fails("DELETE FROM members", "P0001"); e.Message != "as keeper with right" {
 		t.Errorf("the trigger ran %s", e.Message)
 	}
-	s.RunEach("RESET ROLE")
+	s.RunEach("RESET ROLE", "DROP FUNCTION trap CASCADE")
 	s.Fails("0A000", "ALTER TABLE members FORCE ROW LEVEL SECURITY")
 	s.Fails("2BP01", fmt.Sprintf(`DROP TRIGGER "%s" ON passes`, s.Run("SELECT tgname FROM pg_trigger WHERE tgname ~ 'child_insert$'")))
 	s.superuser(1).Fails("0A000", fmt.Sprintf("INSERT INTO public.passes VALUES (%d, 7)", s.clubOn(1)))

@@ -200,7 +200,7 @@ func TestKeysAddedBeforeDistribution(t *testing.T) {
 				"CREATE TABLE orders (customer bigint REFERENCES customer ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)",
 				"INSERT INTO country VALUES (1)", "INSERT INTO customer SELECT generate_series(1, 20), 1", "INSERT INTO orders SELECT id FROM customer",
 				calls[order[0]], calls[order[1]])
-			s.refuses("INSERT INTO customer VALUES (21, 1); INSERT INTO orders VALUES (21)")
+			s.Fails("23503", "INSERT INTO orders VALUES (21)", "INSERT INTO customer VALUES (21, 2)", "DELETE FROM country")
 			s.RunEach(calls[order[2]])
 			s.placed("orders", "customer", 20)
 			s.Fails("23503", "INSERT INTO orders VALUES (21)", "INSERT INTO customer VALUES (21, 2)", "DELETE FROM country")
@@ -216,10 +216,9 @@ func TestKeysThatNoShardCanEnforce(t *testing.T) {
 		"SELECT create_distributed_table('a', 'k'), create_distributed_table('b', 'k'), create_reference_table('r')", "CREATE EXTENSION btree_gist",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH =, span WITH &&)", "CREATE UNIQUE INDEX ON a (v, k) WHERE v > 0",
 		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
-	s.refuses("ALTER TABLE a ADD UNIQUE (v) DEFERRABLE", "CREATE UNIQUE INDEX ON a (span) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k * 2::float8))",
+	s.refuses("CREATE UNIQUE INDEX ON a (span) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k * 2::float8))",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH <>, span WITH &&)",
-		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL",
-		"ALTER TABLE b ADD FOREIGN KEY (a) REFERENCES plain", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE plain ADD FOREIGN KEY (id) REFERENCES a")
+		"ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES plain")
 }
 
 func TestSequences(t *testing.T) {
@@ -289,12 +288,13 @@ func TestAKeyThatNoShardCanCheckIsNotCalledViolated(t *testing.T) {
 		"ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES single",
 		"ALTER TABLE t ADD FOREIGN KEY (n, k) REFERENCES target",
 		"ALTER TABLE t ADD CONSTRAINT crossed FOREIGN KEY (k, n) REFERENCES target (n, k)",
-		fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1)),
 		"ALTER TABLE waiting VALIDATE CONSTRAINT pending",
 		"ALTER TABLE ahead VALIDATE CONSTRAINT pending",
 	} {
-		s.refuses(command, inBlock(command), inBlock("PERFORM FROM home", "EXECUTE '"+command+"'"))
+		s.refuses(inBlock(command), inBlock("PERFORM FROM home", "EXECUTE '"+command+"'"))
+		s.RunEach("BEGIN", command, "ROLLBACK")
 	}
+	s.refuses(fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1)))
 	s.Run("INSERT INTO t VALUES (31, 1)")
 	for _, command := range []string{"ALTER TABLE t ADD FOREIGN KEY (k, n) REFERENCES target", "ALTER TABLE t ADD CONSTRAINT paired FOREIGN KEY (k) REFERENCES single"} {
 		s.Fails("23503", command, inBlock(command))

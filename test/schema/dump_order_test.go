@@ -86,7 +86,7 @@ func TestADumpRestoresAPendingKey(t *testing.T) {
 		s.Run("DROP SCHEMA app CASCADE")
 		tool(t, nil, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-f", dump, c.DSNs()[0])
 		s.Want("9", "SELECT count(*) FROM app.child JOIN app.parent USING (k)")
-		s.Fails("0A000", "INSERT INTO app.child VALUES (10)")
+		s.Fails("23503", "INSERT INTO app.child VALUES (10)")
 		s.Run("SELECT create_distributed_table('app.%s', 'k')", waiting)
 		s.Fails("23503", "INSERT INTO app.child VALUES (10)", "DELETE FROM app.parent WHERE k = 1")
 		s.RunEach("ALTER TABLE app.child VALIDATE CONSTRAINT known", "DROP SCHEMA app CASCADE")

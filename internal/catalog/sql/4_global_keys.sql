@@ -91,9 +91,11 @@ BEGIN
       RETURN;
     END IF;
     OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, CASE WHEN change < 0 THEN 0 ELSE kind END, net.shown, to_json(net.subject) FROM (
-      SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown
+      SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown,
+        -- While a key is being filled, 0 says that a row still has a value. That counts unless a row has lost it since.
+        bool_or(change = 0) AND (max(ARRAY[n.cmin::text::bigint, change]))[2] >= 0 AS kept
       FROM sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3, 4, 5
-    ) net, generate_series(1, CASE WHEN kind = 1 THEN abs(change) ELSE 1 END) ORDER BY 4, noted;
+    ) net, generate_series(1, CASE WHEN kind > 1 OR change = 0 AND kept THEN 1 ELSE abs(change) END) ORDER BY 4, noted;
   END IF;
   LOOP
     FETCH rest INTO key, digest, owner, event, shown, subject;
@@ -225,7 +227,8 @@ END $$;
 
 -- A table's owner can rename these, so they go by their argument.
 CREATE VIEW sluice.key_triggers AS
-SELECT oid, tgrelid, tgname, tgenabled, tgconstraint, encode(substr(tgargs, 1, 24), 'escape') AS key FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
+SELECT oid, tgrelid, tgname, tgenabled, tgconstraint, encode(substr(tgargs, 1, 24), 'escape') AS key, tgargs LIKE '%\000filling\000'::bytea AS fills
+FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc;
 
 CREATE FUNCTION sluice.empty_keys(ids text[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
@@ -263,6 +266,7 @@ BEGIN
   EXECUTE format('CREATE TABLE %s (%s) USING heap', pg_sluice.entries(id), columns);
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
+  PERFORM sluice.make_runners() FROM sluice.key_triggers WHERE key = id AND fills;
   RETURN pg_relation_size(target);
 END $$;
 
@@ -276,6 +280,47 @@ BEGIN
   PERFORM sluice.run_as_owner(target, format('INSERT INTO sluice.stage (line) %s; SELECT NULL', query), 'pg_catalog');
   PERFORM count(pg_sluice.note(id, change, v[1], v[2], v[3], nullif(v[4:], '{}'))) FROM (SELECT line::text[] FROM sluice.stage OFFSET 0) AS rows (v);
   PERFORM sluice.close_stage(token);
+END $$;
+
+-- The label of a scaffold on shard 0 has the name that its key is to get; see ddl/fillkey.go.
+CREATE FUNCTION sluice.mark_filling(target oid, scaffold text, name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF EXISTS (SELECT FROM pg_class WHERE oid = target) THEN
+    EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target::regclass);
+  END IF;
+  DELETE FROM pg_seclabel WHERE provider = 'sluice filling' AND objoid IN (SELECT indexrelid FROM pg_index WHERE indrelid = target);
+  INSERT INTO pg_seclabel SELECT indexrelid, 'pg_class'::regclass, 0, 'sluice filling', name FROM pg_index WHERE indexrelid = to_regclass(nullif(scaffold, ''));
+  -- This has the table described again.
+  UPDATE pg_class SET relname = relname WHERE oid = target;
+END $$;
+
+CREATE FUNCTION sluice.is_filling(target oid, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN EXISTS (SELECT FROM sluice.objects WHERE key = 'r' || target AND description @> '{"GlobalKeys": [{"Filling": true}]}');
+END $$;
+
+-- Like note_rows, but it changes no catalog. The query gives one array of all those arrays.
+CREATE FUNCTION sluice.note_pages(target text, id text, query text, token bytea) RETURNS TABLE (file oid, pages bigint)
+  LANGUAGE plpgsql :PRIVILEGED SET row_security = off
+  SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM count(pg_sluice.note(id, 1, v[1], v[2], v[3], NULL))
+    FROM (SELECT unnest(pg_sluice.as_owner(target::regclass, query, NULL, 'pg_catalog, pg_temp'))::text[] OFFSET 0) AS rows (v);
+  RETURN QUERY SELECT pg_relation_filenode(target::regclass), pg_relation_size(target::regclass) / current_setting('block_size')::bigint;
+END $$;
+
+-- DROP TRIGGER would keep readers out too.
+CREATE FUNCTION sluice.end_filling(target regclass, id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target);
+  WITH gone AS (DELETE FROM pg_trigger WHERE oid IN (SELECT oid FROM sluice.key_triggers WHERE key = id AND fills) RETURNING oid)
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone);
+  DELETE FROM pg_seclabel WHERE provider = 'sluice filling' AND objoid IN (SELECT indexrelid FROM pg_index WHERE indrelid = target);
+  UPDATE pg_class SET relname = relname WHERE oid = target;
 END $$;
 
 -- After a split, a key's index still has the other half's rows, whose values may have been given up since. So until those are
@@ -309,12 +354,13 @@ $$;
 -- A key's id follows from all that decides its entries. The gateway builds a key that has a new one.
 CREATE FUNCTION sluice.describe_global_keys(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', relname, 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
+  RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', coalesce(filling.label, relname), 'Filling', nullif(filling.label IS NOT NULL, false), 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
       'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
       'Exclusion', nullif(indisexclusion, false), 'Deferrable', nullif(condeferrable, false),
-      'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A'))
+      'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A' AND NOT fills))
     ORDER BY indexrelid) -- as PostgreSQL checks them
-  FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid, LATERAL (
+  FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid
+  LEFT JOIN pg_seclabel filling ON objoid = indexrelid AND provider = 'sluice filling' AND sluice.is_scaffold(relname), LATERAL (
     SELECT jsonb_agg(jsonb_build_object('SQL', pg_get_indexdef(indexrelid, n + 1, false), 'Label', pg_get_indexdef(indexrelid, n + 1, true),
         'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN base::bigint END,
         'Range', (SELECT r.typname FROM pg_type r WHERE r.oid = base AND base < 16384 AND oprname = '&&')) ORDER BY n) AS parts,
@@ -328,7 +374,7 @@ BEGIN
       CASE WHEN condeferrable THEN concat(constraint_oid, condeferred, shard_key) END, -- such a trigger has the columns' names
       regexp_replace(concat(indexprs, ';', indpred), ':(location|list_start|list_end) -?[0-9]+', '', 'g')))::text, '-', ''), 24) AS id
   ) named
-  WHERE indrelid = target AND NOT (sluice.is_scaffold(relname) AND (relname ^@ 'sluice_building_' OR NOT indisvalid)));
+  WHERE indrelid = target AND (filling.label IS NOT NULL OR NOT (sluice.is_scaffold(relname) AND (relname ^@ 'sluice_building_' OR NOT indisvalid))));
 END $$;
 
 REVOKE EXECUTE ON FUNCTION sluice.allow_for_strays, sluice.unfit_key, sluice.describe_global_keys FROM PUBLIC;

@@ -25,9 +25,9 @@ END $$;
 
 -- Checks and actions run as the table's owner, as in PostgreSQL, since even planning them may run that role's code. Each such
 -- role has a copy of this function, which it cannot name. The statement qualifies all its names, and triggers get the path.
-CREATE FUNCTION pg_sluice.runner(statement text, subjects text[], path text) RETURNS bigint[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pg_sluice.runner(statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  found bigint[];
+  found text[];
 BEGIN
   PERFORM pg_catalog.set_config('search_path', path, true);
   EXECUTE statement INTO found USING subjects;
@@ -39,7 +39,8 @@ CREATE FUNCTION sluice.make_runners() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.runner'::regproc);
   owners CONSTANT oid[] := ARRAY(SELECT relowner FROM pg_constraint k JOIN pg_class c ON c.oid IN (conrelid, confrelid)
-    WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc));
+    WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc)
+    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT tgrelid FROM sluice.key_triggers WHERE fills));
 BEGIN
   DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace AND (proowner <> ALL (owners) OR prosrc <> copy.prosrc);
   FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP
@@ -51,17 +52,22 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.make_runners FROM PUBLIC;
 
+CREATE FUNCTION pg_sluice.as_owner(target regclass, statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  found text[];
+BEGIN
+  EXECUTE format('SELECT pg_sluice.run_as_%s($1, $2, $3)', (SELECT relowner FROM pg_class WHERE oid = target)) INTO found USING statement, subjects, path;
+  RETURN found;
+END $$;
+
 -- A role without the owner's rights must not choose what the names in the owner's triggers mean.
 CREATE FUNCTION pg_sluice.delegate(target text, statement text, columns jsonb, path text) RETURNS bigint[] LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0 AS $$
-DECLARE
-  owner CONSTANT oid := (SELECT relowner FROM pg_class WHERE oid = target::regclass);
-  found bigint[];
 BEGIN
-  EXECUTE format('SELECT pg_sluice.run_as_%s($1, $2, $3)', owner) INTO found USING statement,
-    ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c),
-    CASE WHEN pg_has_role(sluice.actor(), owner, 'USAGE') THEN path ELSE sluice.usual_path(target::regclass) || ', pg_temp' END;
-  RETURN found;
+  IF NOT pg_has_role(sluice.actor(), (SELECT relowner FROM pg_class WHERE oid = target::regclass), 'USAGE') THEN
+    path := sluice.usual_path(target::regclass) || ', pg_temp';
+  END IF;
+  RETURN pg_sluice.as_owner(target::regclass, statement, ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c), path);
 END $$;
 
 -- Runs a statement on a table, with a matrix of texts as $1. It has no SET clause in order to read the path, so its names are bound now.

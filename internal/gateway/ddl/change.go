@@ -55,6 +55,8 @@ type change struct {
 	// dropped and postponed are for the Result.
 	dropped   []string
 	postponed bool
+	// filled is the ID of the global key whose entries a concurrent build has made.
+	filled string
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }

@@ -36,7 +36,7 @@ func (c *change) keepGlobalKeys() error {
 		switch k, old := is[id], was[id].GlobalKey; {
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
-		case !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
+		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		}
 	}
@@ -97,14 +97,16 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 		if err != nil {
 			return err
 		}
-		watches, notes = append(watches, watch), append(notes, note)
+		if watches = append(watches, watch); !k.Filling || c.before.TableKeys()[k.ID].GlobalKey != nil {
+			notes = append(notes, note)
+		}
 	}
 	replies, err := c.send(c.all(), watches...)
 	if err != nil {
 		return err
 	}
 	holders := slices.DeleteFunc(c.all(), func(shard int) bool { return replies[0][shard].value() == "0" })
-	if len(holders) == 0 {
+	if len(holders) == 0 || notes == nil {
 		return nil
 	}
 	if err := c.seeAllRows(r, holders); err != nil {
@@ -146,6 +148,11 @@ func (c *change) sendParts(parts []txn.Statement) (messages [][]byte, err error)
 	if err != nil {
 		return nil, err
 	}
+	return readAll(run, len(parts))
+}
+
+// readAll returns the messages of a run's parts, and closes it.
+func readAll(run *txn.Run, parts int) (messages [][]byte, err error) {
 	defer run.Close()
 	for i := range parts {
 		r, err := read(run, i)

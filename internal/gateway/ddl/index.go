@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -19,9 +20,6 @@ func (c *change) buildIndex(s *pg.IndexStmt) error {
 	table := c.relation(s.Relation)
 	if table == nil {
 		return c.buildOnUnknown(s)
-	}
-	if err := checkUniqueIndex(table, s); err != nil {
-		return err
 	}
 	if err := c.checkOwner(table); err != nil {
 		return err
@@ -104,8 +102,11 @@ func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) 
 	if err = c.do(first, build); err == nil {
 		err = c.do(c.others(), build)
 	}
+	if err == nil && s.Unique && table.Kind == catalog.Distributed && !comparesKey(table, s) {
+		err = c.fillKey(table, scaffold, name)
+	}
 	if err == nil {
-		err = c.conclude(func(own *change) error { return own.publishIndex(scaffold, name) })
+		err = c.conclude(func(own *change) error { return own.publishIndex(scaffold, name, c.filled) })
 	}
 	if err == nil {
 		return nil
@@ -130,10 +131,20 @@ var (
 	errUnlike     = errors.New("the shards have built different indexes")
 )
 
-// publishIndex gives a scaffold its name, if all the shards that there are now have built the same.
-func (c *change) publishIndex(scaffold catalog.Name, name string) error {
+// publishIndex gives a scaffold its name, if all the shards that there are now have built the same. Filled is as in change.
+func (c *change) publishIndex(scaffold catalog.Name, name, filled string) error {
+	shards := c.before.Shards
 	if err := c.lock(); err != nil {
 		return err
+	}
+	if c.filled = filled; filled != "" {
+		key := c.before.TableKeys()[filled]
+		if key.GlobalKey == nil || c.before.Shards != shards {
+			return errIncomplete
+		}
+		if err := c.do(c.all(), globalkey.EndFilling(key)); err != nil {
+			return err
+		}
 	}
 	definitions, err := c.send(c.all(), privileged("publish_index", scaffold.String(), name))
 	if err != nil {
@@ -148,14 +159,8 @@ func (c *change) publishIndex(scaffold catalog.Name, name string) error {
 	return c.raiseVersion()
 }
 
-func checkUniqueIndex(table *catalog.Relation, s *pg.IndexStmt) error {
-	if !s.Unique || table.Kind != catalog.Distributed {
-		return nil
-	}
-	key := table.KeyColumn().Name
-	if slices.ContainsFunc(s.IndexParams, func(n *pg.Node) bool { return n.GetIndexElem().Name == key && n.GetIndexElem().Collation == nil }) {
-		return nil
-	}
-	return sqlerr.Unsupported("Leave out CONCURRENTLY, or add "+key+" to the index.",
-		"a unique index that does not compare the shard key %s for equality cannot be built concurrently", key)
+func comparesKey(table *catalog.Relation, s *pg.IndexStmt) bool {
+	return slices.ContainsFunc(s.IndexParams, func(n *pg.Node) bool {
+		return n.GetIndexElem().Name == table.KeyColumn().Name && n.GetIndexElem().Collation == nil
+	})
 }

@@ -76,6 +76,9 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 		case err != nil:
 			return err
 		case got:
+			if err := c.stopFilling(context.Background(), table); err != nil {
+				return err
+			}
 			return c.dropScaffolds(c.all(), table, "")
 		}
 		if err := c.pause(began); err != nil {
@@ -157,6 +160,9 @@ func (c *change) clearWithin(ctx context.Context, patience time.Duration, table 
 			defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
 			return work(own)
 		})
+	}
+	if err := c.stopFilling(ctx, table); err != nil {
+		return err
 	}
 	var count int
 	err := bare(func(own *change) error {

@@ -119,7 +119,7 @@ func (r *Run) send(b txn.Batch) (err error) {
 		for i := range r.parts {
 			r.keyWrites.add(&r.parts[i])
 		}
-	} else if !r.env.txn.Started() {
+	} else if r.session.deferring != nil && !r.env.txn.Started() {
 		r.session.deferring = nil // those were an earlier attempt's
 	}
 	if r.keyWrites != nil || len(r.session.deferring) > 0 {

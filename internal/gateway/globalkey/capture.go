@@ -33,6 +33,12 @@ func Watch(k catalog.TableKey) (shardwire.Statement, error) {
 			triggers[i].Condition, triggers[i].Later = triggers[i].guard, later[i].Condition
 		}
 	}
+	if err == nil && k.Filling {
+		var is capture
+		is, err = captureOf(k, "new")
+		// It never fires, so Later only serves to mark it.
+		triggers = append(triggers, trigger{Name: "filling", Event: "update", Condition: is.note(k, 0), Later: "filling"})
+	}
 	triggers = append(triggers, trigger{Name: "truncate", Event: "truncate"})
 	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), entryColumns(k)), err
 }
@@ -46,9 +52,8 @@ func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
 	if err != nil {
 		return nil, err
 	}
-	const note = "CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s) END"
-	releases := fmt.Sprintf(note, was.value, sqltext.Literal(k.ID), -1, was.shardKey, "NULL", was.ranges)
-	claims := fmt.Sprintf(note, is.value, sqltext.Literal(k.ID), 1, is.shardKey, is.shown, is.ranges)
+	was.shown = "NULL"
+	releases, claims := was.note(k, -1), is.note(k, 1)
 	changes := fmt.Sprintf("(%s, %s, %s) IS DISTINCT FROM (%s, %s, %s)", was.value, was.shardKey, was.ranges, is.value, is.shardKey, is.ranges)
 	return []trigger{
 		{Name: "insert", Event: "insert", Condition: claims, guard: "true"},
@@ -88,6 +93,11 @@ type capture struct {
 	shown string
 	// ranges is an array of texts, or NULL. It has the parts that must not overlap, which are not in value.
 	ranges string
+}
+
+// note returns the call that adds change to the number of rows with the value.
+func (c capture) note(k catalog.TableKey, change int) string {
+	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s) END", c.value, sqltext.Literal(k.ID), change, c.shardKey, c.shown, c.ranges)
 }
 
 func captureOf(k catalog.TableKey, row string) (c capture, err error) {

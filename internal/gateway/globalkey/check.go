@@ -130,12 +130,14 @@ func (c *Checker) applyDue(notes []note, sources []source) (waiting []note, err 
 	if len(sources) > 0 && slices.ContainsFunc(notes, func(n note) bool { return n.event == deleted || n.event == updated }) {
 		last = min(last, claimed)
 	}
-	var entries, references []note
+	var entries, filling, references []note
 	size := 0
 	for _, n := range notes {
 		switch {
 		case n.event > last:
 			waiting, size = append(waiting, n), size+n.size
+		case n.event == claimed && n.Key.Filling:
+			filling = append(filling, n)
 		case n.crossing == nil:
 			entries = append(entries, n)
 		default:
@@ -148,6 +150,9 @@ func (c *Checker) applyDue(notes []note, sources []source) (waiting []note, err 
 		return nil, e
 	}
 	if err := c.write(c.redeem(entries)); err != nil {
+		return nil, err
+	}
+	if err := c.claimAgain(filling); err != nil {
 		return nil, err
 	}
 	return waiting, c.enforceAll(references)

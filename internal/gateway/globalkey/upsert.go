@@ -81,8 +81,8 @@ func firstOwner(owners map[Value]uint64, values []Value) (uint64, bool) {
 	return 0, false
 }
 
-// reserve makes the entries that do not exist, and returns the owners of the others.
-func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
+// insertMissing makes the entries that do not exist, and returns the owners of the others.
+func (c *Checker) insertMissing(notes []note) (map[Value]uint64, error) {
 	stored := map[Value]uint64{}
 	for _, batch := range c.batches(notes) {
 		parts := make([]txn.Statement, len(batch))
@@ -99,6 +99,15 @@ func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
 				return nil, err
 			}
 		}
+	}
+	return stored, nil
+}
+
+// reserve is insertMissing for entries whose rows are yet to come.
+func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
+	stored, err := c.insertMissing(notes)
+	if err != nil {
+		return nil, err
 	}
 	if c.reserved == nil {
 		c.reserved = map[Value]note{}

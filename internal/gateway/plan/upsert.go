@@ -28,7 +28,7 @@ func (s source) arbiters(q *scope.Query) (keys []*catalog.GlobalKey) {
 		k := &r.GlobalKeys[i]
 		repeated := slices.ContainsFunc(keys, func(other *catalog.GlobalKey) bool { return other.ID == k.ID })
 		switch {
-		case repeated:
+		case repeated, k.Filling: // PostgreSQL infers no index that is being built
 		case target == nil, target.Conname == k.Name:
 			keys = append(keys, k)
 		case target.Conname == "" && hasParts(k, target.IndexElems) && (k.Predicate == "" || target.WhereClause != nil):
@@ -139,7 +139,7 @@ func (a *analysis) prepareUpsert(q *scope.Query) error {
 	}
 	for _, k := range a.arbiters(q) {
 		if !a.catalog.Locates(k) {
-			return refuse(k, "is deferrable, an exclusion constraint, or still being built")
+			return refuse(k, "is deferrable or an exclusion constraint")
 		}
 		for _, name := range append(keyColumns(k), r.KeyColumn().Name) {
 			c := &r.Columns[r.ColumnIndex(name)]

@@ -59,7 +59,6 @@ DROP TABLE pass_copy
 
 -- What is not built.
 refused: DO $$BEGIN CREATE UNIQUE INDEX ON pass (color); EXCEPTION WHEN unique_violation THEN END$$
-refused: CREATE UNIQUE INDEX CONCURRENTLY ON pass (id, pin)
 refused: CREATE UNIQUE INDEX ON pass ((id::float8))
 refused: CREATE UNIQUE INDEX ON pass ((ARRAY[id]))
 CREATE FUNCTION doubled(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN 2 * $1

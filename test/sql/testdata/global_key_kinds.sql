@@ -29,6 +29,22 @@ INSERT INTO rank VALUES (3, 1, 's1')
 ALTER TABLE rank DROP CONSTRAINT rank_seat_key
 INSERT INTO rank VALUES (4, 2, 's1')
 
+-- Concurrent builds. PostgreSQL keeps an index that has failed.
+CREATE TABLE badge (k int, code int, pad text)
+sluice: SELECT create_distributed_table('badge', 'k')
+INSERT INTO badge SELECT g, g, repeat('x', 500) FROM generate_series(1, 6000) g
+CREATE UNIQUE INDEX CONCURRENTLY badge_code ON badge (code)
+error: INSERT INTO badge VALUES (1, 5999)
+error: INSERT INTO badge VALUES (2, 5999)
+CREATE UNIQUE INDEX CONCURRENTLY badge_again ON badge (code)
+ALTER TABLE badge ADD PRIMARY KEY USING INDEX badge_again
+DROP INDEX CONCURRENTLY badge_code
+UPDATE badge SET pad = NULL WHERE code = 77 RETURNING *
+refused: CREATE UNIQUE INDEX CONCURRENTLY ON badge ((code::float8))
+error: CREATE UNIQUE INDEX CONCURRENTLY badge_rest ON badge ((code % 5999))
+DROP INDEX IF EXISTS badge_rest
+INSERT INTO badge VALUES (7, 6001)
+
 CREATE EXTENSION btree_gist
 CREATE TABLE stay (k int, room int, during tstzrange, nights int4range, void bool DEFAULT false, EXCLUDE USING gist (room WITH =, during WITH &&) WHERE (NOT void))
 INSERT INTO stay SELECT g, g % 2, tstzrange('2020-01-01'::timestamptz + g * interval '1 day', '2020-01-03'::timestamptz + g * interval '1 day') FROM generate_series(1, 12) g

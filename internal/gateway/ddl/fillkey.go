@@ -1,0 +1,104 @@
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A concurrent build of a global key starts once every shard has its scaffold. One transaction makes the key Filling, from
+// when writes keep its entries. Short ones then give the older rows theirs, and publishIndex ends that state.
+
+// fillPages is how many of a shard's pages one transaction fills. Their rows are locked meanwhile.
+const fillPages = 64
+
+// fillKey does that, if the scaffold is a global key.
+func (c *change) fillKey(table *catalog.Relation, scaffold catalog.Name, name string) error {
+	var key catalog.TableKey
+	var cat *catalog.Catalog
+	err := c.onBehalf(txn.Options{Level: txn.ReadCommitted}, func(own *change) error {
+		err := own.markFilling(table.OID, scaffold.String(), name)
+		key, cat = fillingKey(own.after, table.OID), own.after
+		return err
+	})
+	if err != nil || key.GlobalKey == nil {
+		return err
+	}
+	if key.Table.ForcesPolicies {
+		return sqlerr.Unsupported("Leave out CONCURRENTLY.", "a key without the shard key cannot be built concurrently while %s forces row security on its owner", table.Name)
+	}
+	for shard := range cat.Shards {
+		if err := c.fillShard(cat, key, shard); err != nil {
+			return err
+		}
+	}
+	c.before, c.filled = cat, key.ID
+	return nil
+}
+
+func fillingKey(cat *catalog.Catalog, table uint32) catalog.TableKey {
+	for _, k := range cat.TableKeys() {
+		if k.Filling && k.Table.OID == table {
+			return k
+		}
+	}
+	return catalog.TableKey{}
+}
+
+// markFilling makes a scaffold the table's only Filling key, under the name that it is to get. With no scaffold, it leaves none.
+func (c *change) markFilling(table uint32, scaffold, name string) error {
+	if err := c.lock(); err != nil {
+		return err
+	}
+	if err := c.do(first, privileged("mark_filling", fmt.Sprint(table), scaffold, name)); err != nil {
+		return err
+	}
+	return c.raiseVersion()
+}
+
+// fillShard goes through the pages that the table has now. Rows that are written later get their entries from the writer.
+func (c *change) fillShard(cat *catalog.Catalog, key catalog.TableKey, shard int) error {
+	var began globalkey.Extent
+	for page := int64(0); page == 0 || page < began.Pages; page += fillPages {
+		err := c.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role, Settings: c.Options.Settings}, func(own *change) error {
+			checker := globalkey.Checker{Catalog: cat, Building: true, Run: func(parts []txn.Statement) ([][]byte, error) {
+				run, err := own.Txn.Send(txn.Batch{Statements: parts, Shards: cat.Shards})
+				if err != nil {
+					return nil, err
+				}
+				return readAll(run, len(parts))
+			}}
+			extent, err := checker.Fill(key, shard, page, page+fillPages)
+			if page == 0 {
+				began = extent
+			} else if err == nil && extent.File != began.File { // its rows have other places now
+				return errIncomplete
+			}
+			return err
+		})
+		if err != nil && slices.Contains([]string{"42P01", "42703"}, sqlerr.From(err).Code) {
+			return errIncomplete
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopFilling comes before a table's scaffolds are dropped. Until then such a key rejects rows.
+func (c *change) stopFilling(ctx context.Context, table uint32) error {
+	return c.aside(txn.Options{Level: txn.ReadCommitted, RetryTimeout: awayPatience}, func(own *change) error {
+		defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
+		found, err := own.ask(privileged("is_filling", strconv.FormatUint(uint64(table), 10)))
+		if err != nil || found.value() != "t" {
+			return err
+		}
+		return own.markFilling(table, "", "")
+	})
+}
