@@ -139,6 +139,7 @@ func (k ForeignKey) Acts(kinds Write) bool {
 func (c *Catalog) checkCrossing(x *Crossing) {
 	for _, kind := range []Write{Delete, Update} {
 		o := Obstacle{On: kind, Columns: x.ParentColumns, Hint: "Use NO ACTION, or distribute both tables by columns that the foreign key pairs."}
+		o.Passing = x.From.Table.Kind == Plain || x.To.Table.Kind == Plain
 		for _, t := range x.To.Table.Triggers {
 			if f := c.functionByOID[t.Function]; x.Acts(kind) && !t.Before && t.On&kind != 0 && f != nil && f.Footprint[x.From.Table.OID]&Reads != 0 {
 				o.Reason = fmt.Sprintf("trigger %s would read %s before the foreign key %s has changed it", t.Name, x.From.Table.Name, x.Name)

@@ -18,7 +18,7 @@ func TestDistributeKeepsEveryValue(t *testing.T) {
 	s.Want("P1D", "SELECT interval '1 day' FROM t WHERE k = 1")
 	s.placed("t", "k", 20000)
 	s.Fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
-	s.RunEach("CREATE TABLE u (k int UNIQUE DEFERRABLE, v int, f float8)")
+	s.RunEach("CREATE TABLE u (k int, v int, f float8 UNIQUE)")
 	s.Fails("42703", "SELECT create_distributed_table('u', 'nothing')")
 	s.Fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
 	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
