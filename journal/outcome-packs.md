@@ -35,3 +35,7 @@ An hour of one of 64 shards, with 20,000 sessions and 1.12 million commits: `go 
 | A day, of which up to 70 minutes are rows | about 22 |
 
 Packing that hour took 48 s on two busy cores, four fifths of it resting. A session that commits once gains little, since a pack costs about 100 bytes by itself.
+
+## Many lookups at once
+
+Each lookup asks every shard, and a dead gateway's clients all ask together. Each gateway used to gather its own questions for 50 ms, which does nothing when they are spread over a hundred gateways. The shard now gathers them, so it runs at most about 40 statements a second for any number of gateways. A lone lookup still waits for nothing. The messages remain one for each lookup and shard. Fencing all of a dead gateway's ids at once would not spare those, since any shard may have been the home.

@@ -10,9 +10,8 @@ import (
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
-// lookupGather is the pause between batches while several questions wait. Every lookup
-// makes every shard work, and a dead gateway's clients all ask at once.
-const lookupGather = 50 * time.Millisecond
+// lookupRetry is the pause after a batch that got no answer.
+const lookupRetry = 50 * time.Millisecond
 
 // question is one id on its way to every shard.
 type question struct {
@@ -48,9 +47,9 @@ func (l *lookupQueue) add(q *question) {
 
 func (l *lookupQueue) serve() {
 	for batch := l.take(); batch != nil; batch = l.take() {
-		unanswered := l.ask(batch)
-		if l.putBack(unanswered) > 1 || unanswered != nil {
-			time.Sleep(lookupGather)
+		if unanswered := l.ask(batch); unanswered != nil {
+			l.putBack(unanswered)
+			time.Sleep(lookupRetry)
 		}
 	}
 }
@@ -90,10 +89,9 @@ func (l *lookupQueue) ask(batch []*question) (unanswered []*question) {
 	return nil
 }
 
-// putBack returns how many questions wait. Those that failed go last, so that failing fences do not keep reads out.
-func (l *lookupQueue) putBack(unanswered []*question) int {
+// putBack puts questions last, so that failing fences do not keep reads out.
+func (l *lookupQueue) putBack(unanswered []*question) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = slices.Concat(l.waiting, unanswered)
-	return len(l.waiting)
 }

@@ -48,9 +48,9 @@ func TestSlowShardGetsOneBatchAtATime(t *testing.T) {
 				t.Errorf("question %d got finding %d", i, got)
 			}
 		}
-		if waited := time.Since(last); waited > 3*(callTime+lookupGather) {
+		if waited := time.Since(last); waited > 3*(callTime+lookupRetry) {
 			t.Errorf("the last answer came %v after the last question", waited)
 		}
-		time.Sleep(lookupGather)
+		time.Sleep(lookupRetry)
 	})
 }

@@ -73,19 +73,31 @@ func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire
 	}
 }
 
-// othersServing gives each shard but the first, once it has shown that it serves.
+// othersServing gives shards other than the first, once they have shown that they serve. While nobody takes one, it calls no more.
+// Otherwise it calls twice as many each time, since all gateways do this at once if shard 0 is slow.
 func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {
 	serving := make(chan int, count)
-	for shard := 1; shard < count; shard++ {
-		go func() {
-			for !c.Serve(ctx, []int{shard}) {
-				if !alarm.Sleep(ctx, headStart) {
-					return
-				}
+	call := func(shard int) {
+		for !c.Serve(ctx, []int{shard}) {
+			if !alarm.Sleep(ctx, headStart) {
+				return
 			}
-			serving <- shard
-		}()
+		}
+		serving <- shard
 	}
+	go func() {
+		for rest, width := rand.Perm(count-1), 1; len(rest) > 0 && ctx.Err() == nil; alarm.Sleep(ctx, headStart) {
+			if len(serving) > 0 {
+				width = 1
+				continue
+			}
+			called := min(width, len(rest))
+			for _, other := range rest[:called] {
+				go call(other + 1)
+			}
+			rest, width = rest[called:], 2*width
+		}
+	}()
 	return serving
 }
 

@@ -46,6 +46,8 @@ func QueueRecord(b *pool.Backend, token []byte, a txid.Attempt, at timestamp.Tim
 type Store struct {
 	ctx context.Context
 	db  *pgxpool.Pool
+	// Reads do not wait behind fences, which may wait for a commit under way.
+	reads, fences queue
 }
 
 // Open returns the store and its watermark.
@@ -54,7 +56,7 @@ func Open(ctx context.Context, db *pgxpool.Pool) (*Store, uint32, error) {
 	if err := db.QueryRow(ctx, `SELECT watermark FROM sluice.retention`).Scan(&watermark); err != nil {
 		return nil, 0, err
 	}
-	return &Store{ctx, db}, watermark, nil
+	return &Store{ctx: ctx, db: db}, watermark, nil
 }
 
 // Read returns a transaction's row, or nil if it surely has none.
@@ -103,7 +105,13 @@ func predatesPacks(err error) bool {
 func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	if len(q.IDs) > shardwire.MaxLookup {
 		return nil, errors.New("too many ids in one lookup")
+	} else if q.Fence {
+		return s.fences.ask(q, s.lookup)
 	}
+	return s.reads.ask(q, s.lookup)
+}
+
+func (s *Store) lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	var sessions, seqs, issued []int64
 	for _, id := range q.IDs {
 		sessions, seqs, issued = append(sessions, int64(id.Session)), append(seqs, int64(id.Seq)), append(issued, int64(id.Issued))

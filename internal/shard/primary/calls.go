@@ -101,8 +101,8 @@ func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 }
 
 // lookup answers once the rows that it has found or written are durable. Lookups that wait for that together share one flush.
-func (s *Service) lookup(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
-	findings, err := s.find(t, ctx, q)
+func (t *term) lookup(ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
+	findings, err := t.outcomes.Lookup(q)
 	// A child has the fences that were written before its parent was sealed, and must be asked for any other.
 	switch layout, sealed := t.layout(); {
 	case sealed:
@@ -116,17 +116,6 @@ func (s *Service) lookup(t *term, ctx context.Context, q shardwire.Lookup) (shar
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	return findings, t.Log.Sync(ctx)
-}
-
-func (s *Service) find(t *term, ctx context.Context, q shardwire.Lookup) (shardwire.Findings, error) {
-	if q.Fence {
-		return t.fences.write(q, t.outcomes.Lookup)
-	}
-	if err := s.reading.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.reading.Release(1)
-	return t.outcomes.Lookup(q)
 }
 
 func (t *term) pin(_ context.Context, pins shardwire.Pins) (struct{}, error) {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/cores"
@@ -80,8 +79,6 @@ type Term struct {
 type Service struct {
 	config  Config
 	serving atomic.Pointer[term]
-	// Lookups take turns, so that a burst starts no backends and leaves connections to resolution.
-	reading *semaphore.Weighted
 	// past sums the counts of earlier terms.
 	past atomic.Pointer[counts]
 }
@@ -94,7 +91,7 @@ func New(config Config) *Service {
 	if config.MaxBackends == 0 {
 		config.MaxBackends = DefaultMaxBackends
 	}
-	s := &Service{config: config, reading: semaphore.NewWeighted(2)}
+	s := &Service{config: config}
 	s.past.Store(countsOf(core.Counts{}, &lanes{}))
 	prometheus.Unregister(s)   // that of a node which has started afresh
 	_ = prometheus.Register(s) // it cannot fail now
@@ -114,7 +111,7 @@ func (s *Service) Register(mux *link.Mux) {
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
-	handleCall(s, mux, shardwire.MethodLookup, s.lookup)
+	handleCall(s, mux, shardwire.MethodLookup, (*term).lookup)
 	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
 	handleCall(s, mux, split.MethodSeal, (*term).seal)
 	handleCall(s, mux, MethodPause, (*term).pauseCommits)

@@ -29,7 +29,6 @@ type term struct {
 	token  []byte
 	began  time.Time
 
-	fences fences
 	// Commits, resolution and lookups have connections of their own, so clients cannot starve them.
 	clients   *pool.Pool
 	internal  *pool.Pool // gateways' statements as the superuser

@@ -1,0 +1,68 @@
+package outcome
+
+import (
+	"sync"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// gather is the pause after a batch while several lookups come at once. Every lookup asks every shard,
+// and a dead gateway's clients all ask together, through all the other gateways.
+const gather = 50 * time.Millisecond
+
+// queue answers all the lookups of one kind that wait with one statement. Each gateway has one in flight, which bounds it.
+type queue struct {
+	// asking is held by the lookup that asks for the rest, and guards notBefore.
+	asking    sync.Mutex
+	notBefore time.Time
+	mu        sync.Mutex
+	waiting   []*queued
+}
+
+type queued struct {
+	shardwire.Lookup
+	// The rest is guarded by queue.asking.
+	done     bool
+	findings shardwire.Findings
+	err      error
+}
+
+// ask returns q's findings, once some call of lookup has covered it.
+func (f *queue) ask(q shardwire.Lookup, lookup func(shardwire.Lookup) (shardwire.Findings, error)) (shardwire.Findings, error) {
+	own := &queued{Lookup: q}
+	f.mu.Lock()
+	f.waiting = append(f.waiting, own)
+	f.mu.Unlock()
+
+	f.asking.Lock()
+	defer f.asking.Unlock()
+	for !own.done {
+		time.Sleep(time.Until(f.notBefore))
+		group, merged := f.take()
+		findings, err := lookup(merged)
+		for _, member := range group {
+			member.done, member.err = true, err
+			if err == nil {
+				member.findings, findings = findings[:len(member.IDs)], findings[len(member.IDs):]
+			}
+		}
+		if len(merged.IDs) > 1 {
+			f.notBefore = time.Now().Add(gather)
+		}
+	}
+	return own.findings, own.err
+}
+
+// take returns the oldest lookups that fit into one.
+func (f *queue) take() (group []*queued, merged shardwire.Lookup) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	merged.Fence = f.waiting[0].Fence
+	for len(f.waiting) > 0 && (group == nil || len(merged.IDs)+len(f.waiting[0].IDs) <= shardwire.MaxLookup) {
+		group = append(group, f.waiting[0])
+		merged.IDs = append(merged.IDs, f.waiting[0].IDs...)
+		f.waiting = f.waiting[1:]
+	}
+	return group, merged
+}
