@@ -65,25 +65,27 @@ var lanes = [32]uint32{
 	0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756,
 }
 
-func (p Page) checksum(block int) uint16 {
-	const row = 4 * len(lanes)
-	sums := lanes
-	mix := func(words *[row]byte) {
-		const prime = 16777619
+// row has a word for each lane.
+const row = 4 * len(lanes)
+
+// mixPlainly takes whole rows into the sums.
+func mixPlainly(sums *[len(lanes)]uint32, rows []byte) {
+	const prime = 16777619
+	for ; len(rows) > 0; rows = rows[row:] {
+		words := (*[row]byte)(rows)
 		for i := range sums {
 			mixed := sums[i] ^ order.Uint32(words[4*i:])
 			sums[i] = mixed*prime ^ mixed>>17
 		}
 	}
-	first := [row]byte(p)
+}
+
+func (p Page) checksum(block int) uint16 {
+	sums, first := lanes, [row]byte(p)
 	first[checksumAt], first[checksumAt+1] = 0, 0
-	mix(&first)
-	for at := row; at < PageSize; at += row {
-		mix((*[row]byte)(p[at:]))
-	}
-	for range 2 {
-		mix((*[row]byte)(zeroPage[:]))
-	}
+	mix(&sums, first[:])
+	mix(&sums, p[row:PageSize])
+	mix(&sums, zeroPage[:2*row])
 	all := uint32(block)
 	for _, sum := range sums {
 		all ^= sum

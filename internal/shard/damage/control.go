@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -30,10 +33,16 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (c *control) renew() {
 	const tries = 3 // a read beside a write may get a mixture
 	for range tries {
-		if _, err := c.file.ReadAt(c.buffer[:], 0); err != nil || c.decode() {
+		if !c.read() || c.decode() {
 			return
 		}
 	}
+}
+
+// read bypasses Go's scheduler, whose monitor thread costs more to wake. The file is read too often to leave the kernel's cache.
+func (c *control) read() bool {
+	size, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, c.file.Fd(), uintptr(unsafe.Pointer(&c.buffer)), uintptr(len(c.buffer)), 0, 0, 0)
+	return errno == 0 && int(size) == len(c.buffer)
 }
 
 func (c *control) decode() (whole bool) {

@@ -27,10 +27,14 @@ type test func() (*bounds.Loss, error)
 // JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign
 // of damage, or with an error that IsHardship, after which it may be asked again.
 func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) error {
+	return t.eachRead(name, offset, asked, got, t.judge)
+}
+
+func (t *Tracker) eachRead(name string, offset int64, asked int, got []byte, judge func(test) error) error {
 	file, known := bounds.ParseFile(name)
 	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
 		page, content := (int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]
-		if err := t.judge(func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
+		if err := judge(func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
 			return err
 		}
 	}

@@ -254,12 +254,17 @@ func (t *Tracker) lockCaughtUp() { t.lockAfter(math.MaxInt) }
 func (t *Tracker) lockAfter(steps int) {
 	for t.mu.Lock(); t.scanner != nil && (steps > 0 || t.leads); t.mu.Lock() {
 		steps--
-		until := t.scanner.At() + step
-		if t.scan(until, t.applied()) != nil || t.scanner == nil || t.scanner.At() < until {
+		if t.takeStep() {
 			return
 		}
 		t.mu.Unlock()
 	}
+}
+
+// takeStep needs the lock, and a scanner.
+func (t *Tracker) takeStep() (isLast bool) {
+	until := t.scanner.At() + step
+	return t.scan(until, t.applied()) != nil || t.scanner == nil || t.scanner.At() < until
 }
 
 // Consistent tells the Tracker that PostgreSQL has reached a consistent state.

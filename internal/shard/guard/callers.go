@@ -15,12 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// callers looks through /proc at the files and the memory that calls name. It keeps nothing open between calls.
+// callers looks through /proc at the files and the memory that calls name.
 type callers struct {
 	// dataDir has a slash at each end.
 	dataDir string
 	covers  func(string) bool
 	asOwner func(func())
+	files   files
 	// shared is PostgreSQL's main shared memory, which all its processes inherit.
 	shared atomic.Pointer[region]
 }
@@ -97,87 +98,43 @@ func readVectors(c *call, at, count uint64) (address, size uint64, err error) {
 	return binary.NativeEndian.Uint64(vectors), size, nil
 }
 
-// file is the one that a call is about.
-type file struct {
-	// dir and name make up its path. The link leads to it even if another has taken that.
-	dir, name, link string
-	fd              int
-	asOwner         func(func())
-}
-
-// fileOf returns nil for a file that is not covered, or a descriptor that is not open.
-func (p *callers) fileOf(c *call) (f *file, err error) {
-	p.asOwner(func() { f, err = p.identify(c) })
-	return f, err
-}
-
-// open is fileOf for a file that is to be read, and closed.
-func (p *callers) open(c *call) (f *file, err error) {
+// fileOf returns a file to be released, or nil for a descriptor that is not open. In a hurry it opens none.
+func (p *callers) fileOf(c *call, hurries bool) (f *file, err error) {
+	link := c.proc("fd/" + strconv.Itoa(int(int32(c.args[0]))))
 	p.asOwner(func() {
-		if f, err = p.identify(c); f != nil {
-			f.fd, err = unix.Open(f.link, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		var stat unix.Statx_t
+		if statNow(unix.AT_FDCWD, link, &stat) == nil {
+			f = p.files.take(identityOf(&stat))
+		}
+		if f == nil && hurries {
+			err = errSlow
+		} else if f == nil {
+			f, err = p.open(link)
 		}
 	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return f, refusal(err)
+}
+
+// open learns all from its own descriptor, since a signal may have let the caller go on to another file.
+func (p *callers) open(link string) (*file, error) {
+	fd, err := unix.Open(link, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
-}
-
-func (p *callers) identify(c *call) (*file, error) {
-	link := c.proc("fd/" + strconv.Itoa(int(int32(c.args[0]))))
-	target, err := os.Readlink(link)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, refusal(err)
+	var stat unix.Statx_t
+	var system unix.Statfs_t
+	target, err := os.Readlink("/proc/self/fd/" + strconv.Itoa(fd))
+	if err = errors.Join(err, statNow(fd, "", &stat), unix.Fstatfs(fd, &system)); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
 	}
+	f := &file{fd: fd, inMemory: system.Type == unix.TMPFS_MAGIC}
 	path := strings.TrimSuffix(target, " (deleted)")
-	at := strings.LastIndex(path, p.dataDir)
-	if at < 0 || !p.covers(path[at+len(p.dataDir):]) {
-		return nil, nil
+	if at := strings.LastIndex(path, p.dataDir) + len(p.dataDir); at >= len(p.dataDir) && p.covers(path[at:]) {
+		f.dir, f.name = path[:at], path[at:]
 	}
-	at += len(p.dataDir)
-	return &file{dir: path[:at], name: path[at:], link: link, asOwner: p.asOwner}, nil
-}
-
-func (f *file) close() { _ = unix.Close(f.fd) }
-
-// Unreadable is the disk's answer for a file. Unlike a Damage, it may pass.
-type Unreadable struct {
-	File  string
-	Errno unix.Errno
-}
-
-func (u Unreadable) Error() string { return fmt.Sprintf("it cannot read %s: %v", u.File, u.Errno) }
-
-// ofDisk leaves an interruption as it is, to be tried again.
-func ofDisk(name string, err error) error {
-	if errno, ok := errors.AsType[unix.Errno](err); ok && errno != unix.EINTR && errno != unix.ENOMEM {
-		return Unreadable{name, errno}
-	}
-	return err
-}
-
-func (f *file) read(buffer []byte, offset int64) ([]byte, error) {
-	filled := 0
-	for filled < len(buffer) {
-		n, err := unix.Pread(f.fd, buffer[filled:], offset+int64(filled))
-		if n <= 0 {
-			return buffer[:filled], ofDisk(f.name, err)
-		}
-		filled += n
-	}
-	return buffer, nil
-}
-
-// size measures this file, or another of the data directory.
-func (f *file) size(name string) (_ int64, err error) {
-	var stat unix.Stat_t
-	if name == f.name {
-		f.asOwner(func() { err = unix.Stat(f.link, &stat) })
-	} else if err = unix.Stat(f.dir+name, &stat); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return stat.Size, ofDisk(name, err)
+	p.files.keep(identityOf(&stat), f)
+	return f, nil
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxCalls are judged at a time, each with one open file. Further ones wait in the kernel.
+	// maxCalls that have not passed at once are judged at a time, each with one open file. Further ones wait in the kernel.
 	maxCalls = 32
 	// silentPulses is how long a call may wait for its verdict.
 	silentPulses = 40
@@ -39,6 +39,8 @@ var (
 // Config describes a Guard.
 type Config struct {
 	Bounds Bounds
+	// Quick are the same, but fail rather than wait for anything. Whatever they fail is put to the Bounds.
+	Quick Bounds
 	// Covers tells the files that have any.
 	Covers func(file string) bool
 	// DataDir is the last element of the data directory's path.
@@ -87,7 +89,7 @@ func (g *Guard) Keepsake() *os.File { return g.listener.file }
 // Close returns once Fail is not running, and will not be called.
 func (g *Guard) Close() {
 	g.failed.Do(func() {})
-	_ = g.listener.file.Close()
+	g.listener.close()
 }
 
 func (g *Guard) fail(err error) { g.failed.Do(func() { g.config.Fail(err) }) }
@@ -99,16 +101,21 @@ func (g *Guard) serve() {
 	for range maxCalls {
 		go g.work(calls)
 	}
-	for {
-		c, err := g.listener.receive()
-		if err != nil {
+	// Most calls pass here, with no other goroutine and no system call that Go's scheduler hears of.
+	quick := judge{Bounds: g.config.Quick, callers: &g.callers, hurries: true}
+	for c := new(call); ; {
+		if err := g.listener.receive(c); err != nil {
 			g.fail(fmt.Errorf("receiving PostgreSQL's calls: %w", err))
 			return
+		}
+		if result, err := quick.judge(c); err == nil {
+			g.listener.send(c, result)
+			continue
 		}
 		g.mu.Lock()
 		g.waited[c.id] = 0
 		g.mu.Unlock()
-		calls <- c
+		calls <- *c
 	}
 }
 
@@ -124,7 +131,7 @@ func (g *Guard) work(calls <-chan call) {
 
 func (g *Guard) answer(c *call) {
 	for {
-		result, err := g.judge(c)
+		result, err := judge{Bounds: g.config.Bounds, callers: &g.callers}.judge(c)
 		unreadable, isUnreadable := errors.AsType[Unreadable](err)
 		switch {
 		case err == nil:
@@ -135,6 +142,7 @@ func (g *Guard) answer(c *call) {
 		case isUnreadable, errors.As(err, new(Damage)), errors.Is(err, ErrRefused):
 			g.fail(err)
 		default:
+			g.callers.files.closeAll()
 			time.Sleep(retryPause)
 			continue
 		}
@@ -143,12 +151,14 @@ func (g *Guard) answer(c *call) {
 }
 
 func (g *Guard) watch() {
+	defer g.callers.files.end()
 	for {
 		select {
 		case <-g.config.Pulse():
 		case <-g.closed:
 			return
 		}
+		g.callers.files.closeIdle()
 		longest := 0
 		g.mu.Lock()
 		for id := range g.waited {

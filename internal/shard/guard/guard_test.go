@@ -151,19 +151,44 @@ func TestNoFileStaysOpen(t *testing.T) {
 	s := newScene(t, fullFiles{})
 	openFiles := func() int { return len(must(os.ReadDir("/proc/self/fd"))) }
 	before := openFiles()
-	for i := range 100 {
-		name := fmt.Sprint("base/1/", i)
+	for i := range 2 * maxFiles {
+		name := fmt.Sprint("base/1/1", i)
 		s.write(name, 0, 2, 'x')
 		s.first.succeed("scatter", name, 0, 2)
 	}
-	if s.wantNoFailure(); openFiles() > before {
+	if s.wantNoFailure(); openFiles() > before+maxFiles {
 		t.Errorf("%d files are open, and %d were", openFiles(), before)
 	}
+	for range 3 {
+		s.pulses <- struct{}{}
+	}
+	if openFiles() > before {
+		t.Errorf("%d files stay open, and %d were", openFiles(), before)
+	}
+}
+
+func TestFileThatTakesAnothersNameIsJudgedItself(t *testing.T) {
+	s := newScene(t, fullFiles{})
+	s.first.succeed("read", table, 0, 1)
+	check(os.Remove(filepath.Join(s.dir, table)))
+	s.write(table, 0, 1, 0)
+	s.first.start("read", table, 0, 1)
+	s.wantDamage("page 0 of " + table)
+}
+
+func TestLostPageEndsARun(t *testing.T) {
+	s := newScene(t, fullFiles{})
+	s.write(table, 0, 10*runCalls, 'x')
+	s.first.succeed("scan", table, 0, 10*runCalls)
+	s.write(table, 9*runCalls, 1, 0)
+	s.first.start("scan", table, 0, 10*runCalls)
+	s.wantDamage(Damage(fmt.Sprint("page ", 9*runCalls, " of ", table)))
 }
 
 func TestReadWaitsWhileNoFileCanBeOpened(t *testing.T) {
 	s := newScene(t, fullFiles{})
-	s.first.succeed("read", table, 0, 1)
+	s.write("unknown", 0, 1, 0)
+	s.first.succeed("read", "unknown", 0, 1)
 	s.write(table, 0, 1, 0)
 	var limit unix.Rlimit
 	check(unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
@@ -181,7 +206,7 @@ func TestSecondFilterIsRefused(t *testing.T) {
 	refusal := make(chan error)
 	go func() {
 		runtime.LockOSThread()
-		defer must(listen()).file.Close()
+		defer must(listen()).close()
 		_, err := Start(Config{})
 		refusal <- err
 	}()

@@ -34,37 +34,52 @@ func (d Damage) Error() string { return string(d) }
 
 var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
+// judge compares the files that calls name with some Bounds. One that hurries fails rather than wait.
+type judge struct {
+	Bounds
+	callers *callers
+	hurries bool
+}
+
+var errSlow = errors.New("it would have to wait")
+
 // judge returns the reply to a call on a sound file.
-func (g *Guard) judge(c *call) (reply, error) {
-	if c.number == unix.SYS_LSEEK {
-		f, err := g.callers.fileOf(c)
-		if f == nil {
+func (j judge) judge(c *call) (reply, error) {
+	var offset, size int64
+	if c.number != unix.SYS_LSEEK {
+		var err error
+		if offset, size, err = j.callers.sharedRead(c); size == 0 {
 			return goOn, err
 		}
-		return g.judgeLength(f, f.name)
 	}
-	offset, size, err := g.callers.sharedRead(c)
-	if size == 0 {
-		return goOn, err
-	}
-	f, err := g.callers.open(c)
+	f, err := j.callers.fileOf(c, j.hurries)
 	if f == nil {
 		return goOn, err
 	}
-	defer f.close()
-	return goOn, g.judgeRead(f, offset, size)
+	defer f.release()
+	switch {
+	case f.name == "":
+		return goOn, nil
+	case c.number == unix.SYS_LSEEK:
+		return j.judgeLength(f, f.name)
+	}
+	return goOn, j.judgeRead(f, offset, size)
 }
 
-func (g *Guard) judgeRead(f *file, offset, size int64) error {
+func (j judge) judgeRead(f *file, offset, size int64) error {
 	batch := batches.Get().(*[batchSize]byte)
 	defer batches.Put(batch)
+	read := f.read
+	if j.hurries {
+		read = f.readCached
+	}
 	for end := offset + size; offset < end; offset += batchSize {
 		asked := int(min(end-offset, batchSize))
-		got, err := f.read(batch[:asked], offset)
+		got, err := read(batch[:asked], offset)
 		if err != nil {
 			return err
 		}
-		if err := g.config.Bounds.JudgeRead(f.name, offset, asked, got); err != nil {
+		if err := j.JudgeRead(f.name, offset, asked, got); err != nil {
 			return asDamage(err)
 		}
 	}
@@ -73,10 +88,10 @@ func (g *Guard) judgeRead(f *file, offset, size int64) error {
 
 // judgeLength takes the name of f, or of a later file of its relation. It replies with the very length that was
 // judged, since the file may be cut a moment later. PostgreSQL never uses the position that lseek would have set.
-func (g *Guard) judgeLength(f *file, name string) (reply, error) {
+func (j judge) judgeLength(f *file, name string) (reply, error) {
 	length := goOn
 	var failure error
-	err := g.config.Bounds.JudgeLength(name, func() (size int64, _ error) {
+	err := j.JudgeLength(name, func() (size int64, _ error) {
 		size, failure = f.size(name)
 		length = reply{value: size}
 		return size, failure
@@ -87,7 +102,7 @@ func (g *Guard) judgeLength(f *file, name string) (reply, error) {
 	case err != nil:
 		err = asDamage(err)
 	case length.value >= segmentSize: // PostgreSQL would take a missing file for the relation's end, and ask nothing
-		_, err = g.judgeLength(f, nextSegment(name))
+		_, err = j.judgeLength(f, nextSegment(name))
 	}
 	return length, err
 }

@@ -12,8 +12,8 @@ import (
 // plantedBugs are one-line changes to this package, and the tests that must then fail.
 var plantedBugs = []struct{ name, file, old, new, caughtBy string }{{
 	"a paused guard writes what it has read",
-	"judge.go", "		if err := g.config.Bounds.JudgeRead(",
-	"defer func(at int64) { fd, _ := unix.Open(f.dir+f.name, unix.O_WRONLY, 0); unix.Pwrite(fd, got, at) }(offset); if err := g.config.Bounds.JudgeRead(",
+	"judge.go", "		if err := j.JudgeRead(",
+	"defer func(at int64) { fd, _ := unix.Open(f.dir+f.name, unix.O_WRONLY, 0); unix.Pwrite(fd, got, at) }(offset); if err := j.JudgeRead(",
 	"TestPausedGuardLeavesTheNextServerAlone",
 }, {
 	"a paused guard blames the next server",
@@ -32,7 +32,7 @@ var plantedBugs = []struct{ name, file, old, new, caughtBy string }{{
 	"guard.go", "g.waited[id]++", "", "TestSlowVerdictHoldsUpNoOtherAndEndsInSilence",
 }, {
 	"files are never closed",
-	"judge.go", "defer f.close()", "", "TestNoFileStaysOpen",
+	"judge.go", "defer f.release()", "", "TestNoFileStaysOpen",
 }, {
 	"reads pass once the descriptors have run out",
 	"guard.go", "time.Sleep(retryPause)", "g.listener.send(c, goOn)", "TestReadWaitsWhileNoFileCanBeOpened",

@@ -37,6 +37,10 @@ func init() {
 		switch verb {
 		case "read":
 			_, err = unix.Pread(fd, shared[:count*pageSize], page*pageSize)
+		case "scan":
+			for ; count > 0 && err == nil; page, count = page+1, count-1 {
+				_, err = unix.Pread(fd, shared[:pageSize], page*pageSize)
+			}
 		case "scatter":
 			_, err = unix.Preadv(fd, [][]byte{shared[:pageSize], shared[2*pageSize:][:(count-1)*pageSize]}, page*pageSize)
 		case "copy":
@@ -123,7 +127,7 @@ func newScene(t *testing.T, bounds Bounds) *scene {
 		runtime.LockOSThread()
 		var err error
 		s.Guard, err = Start(Config{
-			Bounds: bounds, DataDir: "data", Covers: func(file string) bool { return strings.HasPrefix(file, "base/") },
+			Bounds: bounds, Quick: fullFiles{}, DataDir: "data", Covers: func(file string) bool { return strings.HasPrefix(file, "base/") },
 			AsOwner: func(look func()) { look() }, Pulse: func() <-chan struct{} { return s.pulses }, Fail: func(err error) { s.failures <- err },
 		})
 		if err == nil {

@@ -46,7 +46,7 @@ func (s *Server) startGuarded(p *process, cmd *exec.Cmd) (err error) {
 		return cmd.Start()
 	}
 	p.guard, err = guard.Start(guard.Config{
-		Bounds: p.tracker, Covers: bounds.Covers, DataDir: dataDir, Alone: !s.Replicated, AsOwner: s.asOwner, Pulse: alarm.Pulse,
+		Bounds: p.tracker, Quick: p.tracker.Quick(), Covers: bounds.Covers, DataDir: dataDir, Alone: !s.Replicated, AsOwner: s.asOwner, Pulse: alarm.Pulse,
 		Fail: func(err error) { s.guardFailed(p, err) },
 	})
 	if errors.Is(err, guard.ErrRefused) {
