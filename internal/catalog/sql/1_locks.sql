@@ -51,11 +51,14 @@ END $$;
 
 -- If this transaction has given a table a new file, as TRUNCATE does, the OIDs of that table and of its ancestors, four bytes each.
 -- A snapshot from before the transaction finds such a table empty. The node asks under the client's role.
-CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE sql STABLE STRICT RETURN (
-  WITH RECURSIVE tree (member) AS (
+CREATE FUNCTION sluice.emptied(relation oid) RETURNS bytea LANGUAGE plpgsql STABLE STRICT
+  SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN (WITH RECURSIVE tree (member) AS (
     SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r' AND relpersistence = 'p' AND relfilenode <> oid AND sluice.is_own(tableoid, ctid, xmin)
     UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member
   ) SELECT string_agg(oidsend(member), '') FROM tree);
+END $$;
 
 -- The holders of an advisory lock that conflict with a mode, and its waiters. It shows what pg_locks does.
 CREATE FUNCTION sluice.advisory_rivals(key bigint[], shared boolean, OUT pid integer, OUT granted boolean) RETURNS SETOF record LANGUAGE sql BEGIN ATOMIC

@@ -93,10 +93,10 @@ CREATE FUNCTION sluice.inherit_placement() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOOP
     PERFORM sluice.put_label('pg_class', inhrelid, coalesce(own.attnum, 0), l.label)
-    FROM pg_inherits JOIN sluice.labels l ON l.objoid = inhparent AND l.classoid = 'pg_class'::regclass
+    FROM (SELECT * FROM pg_inherits WHERE inhrelid NOT IN (SELECT objoid FROM sluice.labels WHERE classoid = 'pg_class'::regclass) OFFSET 0) unplaced
+    JOIN sluice.labels l ON l.objoid = inhparent AND l.classoid = 'pg_class'::regclass
     LEFT JOIN pg_attribute key ON key.attrelid = inhparent AND key.attnum = l.objsubid
-    LEFT JOIN pg_attribute own ON own.attrelid = inhrelid AND own.attname = key.attname
-    WHERE NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = inhrelid AND classoid = 'pg_class'::regclass);
+    LEFT JOIN pg_attribute own ON own.attrelid = inhrelid AND own.attname = key.attname;
     EXIT WHEN NOT FOUND;
   END LOOP;
 END $$;

@@ -13,15 +13,17 @@ SELECT c.oid, relnatts, relfilenode, label AS placement FROM pg_class c
 LEFT JOIN pg_seclabel ON objoid = c.oid AND classoid = 'pg_class'::regclass AND provider = 'sluice'
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relnamespace <> to_regnamespace('sluice');
 
-CREATE FUNCTION sluice.with_indexes(tables oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
-  SELECT ARRAY(SELECT unnest(tables) UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (tables) AND indisvalid);
-$$;
+CREATE FUNCTION sluice.with_indexes(tables oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT unnest(tables) UNION SELECT indexrelid FROM pg_index WHERE indrelid = ANY (tables) AND indisvalid);
+END $$;
 
 -- PostgreSQL's statistics count by OID, so they see through renames, EXECUTE and caught exceptions.
-CREATE FUNCTION sluice.scans(tables oid[], OUT scans bigint, OUT files bigint[]) LANGUAGE sql AS $$
+CREATE FUNCTION sluice.scans(tables oid[], OUT scans bigint, OUT files bigint[]) LANGUAGE plpgsql AS $$
+BEGIN
   SELECT coalesce(sum(pg_stat_get_xact_numscans(oid)), 0), array_remove(coalesce(array_agg(pg_relation_filenode(oid)::bigint ORDER BY oid), '{}'), NULL)
-  FROM unnest(sluice.with_indexes(tables)) oid;
-$$;
+  FROM unnest(sluice.with_indexes(tables)) oid INTO scans, files;
+END $$;
 
 -- Numbers that change when rows are used. Files change with TRUNCATE, CLUSTER and REINDEX, which fire no event trigger.
 CREATE FUNCTION sluice.use_of_rows() RETURNS jsonb LANGUAGE sql AS $$
@@ -74,15 +76,17 @@ CREATE FUNCTION sluice.bar_repeat(tag text) RETURNS void LANGUAGE sql SECURITY D
 END;
 
 -- Changes whenever a column gets another default.
-CREATE FUNCTION sluice.mark_of_default(target oid, number integer) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT concat_ws(' ', atttypid, attidentity, (SELECT oid FROM pg_attrdef WHERE (adrelid, adnum) = (target, attnum)), md5(typdefaultbin::text),
+CREATE FUNCTION sluice.mark_of_default(target oid, number integer) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT concat_ws(' ', atttypid, attidentity, (SELECT oid FROM pg_attrdef WHERE (adrelid, adnum) = (target, attnum)), md5(typdefaultbin::text),
     (SELECT min(sequence) FROM sluice.column_sequences s WHERE (relation, s.attnum) = (target, a.attnum)))
-  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE (attrelid, attnum) = (target, number::smallint);
-$$;
+  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE (attrelid, attnum) = (target, number::smallint));
+END $$;
 
 -- The tables that the present ALTER TABLE has given columns or rewritten, with the field names of the gateway's Go types.
-CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE sql SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET extra_float_digits = 3 AS $$
-  WITH filled AS MATERIALIZED (
+CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE plpgsql SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET extra_float_digits = 3 AS $$
+BEGIN
+  RETURN (WITH filled AS MATERIALIZED (
     SELECT oid, (was -> 0)::integer AS had, (was ->> 1)::oid <> relfilenode AS rewritten
     FROM sluice.tables JOIN (SELECT key::oid, value FROM sluice.progress, jsonb_each(tables)) AS before (oid, was) USING (oid)
     WHERE ((was -> 0)::integer, (was ->> 1)::oid) <> (relnatts, relfilenode)
@@ -97,21 +101,23 @@ CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE sql SET datestyle 
         'Sequence', (SELECT min(objid)::bigint FROM added own JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, own.attrelid, own.attnum::integer)
           JOIN pg_sequence ON seqrelid = objid AND classid = 'pg_class'::regclass WHERE own.attname = a.attname)) ORDER BY attnum)
       FROM added a WHERE attrelid = filled.oid)))
-  FROM filled;
-$$;
+  FROM filled);
+END $$;
 
 -- Grows with each dummy that is drawn from a sequence, other than an identity's.
-CREATE FUNCTION sluice.draws() RETURNS bigint LANGUAGE sql AS $$
-  SELECT coalesce(sum(pg_stat_get_xact_blocks_fetched(seqrelid)), 0) FROM pg_sequence
+CREATE FUNCTION sluice.draws() RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT coalesce(sum(pg_stat_get_xact_blocks_fetched(seqrelid)), 0) FROM pg_sequence
   WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i'))
-    AND seqrelid NOT IN (SELECT copy FROM sluice.present_series);
-$$;
+    AND seqrelid NOT IN (SELECT copy FROM sluice.present_series));
+END $$;
 
 -- Refuses values that were computed from dummies, or from a table of which this shard lacks rows. A foreign key's check computes none.
-CREATE FUNCTION sluice.check_sources(filled oid[], rewritten oid[]) RETURNS void LANGUAGE sql AS $$
-  SELECT sluice.refuse_code('the shards can only draw from a sequence that a new column''s default names', 'Add a column, and fill it with UPDATE.') FROM sluice.progress
+CREATE FUNCTION sluice.check_sources(filled oid[], rewritten oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.refuse_code('the shards can only draw from a sequence that a new column''s default names', 'Add a column, and fill it with UPDATE.') FROM sluice.progress
   WHERE sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (rewritten)) AND sluice.draws() > draws;
-  SELECT sluice.refuse_code(format('the shards cannot compute a column''s values from the rows of %s', oid::regclass), 'Add the column without a default, and fill it with UPDATE.')
+  PERFORM sluice.refuse_code(format('the shards cannot compute a column''s values from the rows of %s', oid::regclass), 'Add the column without a default, and fill it with UPDATE.')
   FROM sluice.tables JOIN (SELECT key::oid, value FROM sluice.progress, jsonb_each(tables)) AS before (oid, was) USING (oid)
   WHERE filled <> '{}' AND oid <> ALL (filled) AND sluice.shard_count() > 1
     AND (placement = 'shard key' OR placement IS NULL AND sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (filled)))
@@ -119,17 +125,18 @@ CREATE FUNCTION sluice.check_sources(filled oid[], rewritten oid[]) RETURNS void
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = oid AND inhparent = ANY (filled))
     AND NOT (oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(oid))) && ARRAY(
       SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint k, sluice.progress WHERE contype = 'f' AND k.ctid <> ALL (keys));
-$$;
+END $$;
 
 -- The text of the command that a call stack has led to. For an SQL function that is its whole body.
-CREATE FUNCTION sluice.command_text(stack text) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^[^\n]*\nSQL statement "(.*)$'),
+CREATE FUNCTION sluice.command_text(stack text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT coalesce(substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^[^\n]*\nSQL statement "(.*)$'),
     (SELECT string_agg(prosrc, E'\n;') FROM pg_proc WHERE proname = substring(stack FROM '^[^\n]*\nSQL function "([^\n]*)" statement')::name
-      AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')));
-$$;
+      AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'))));
+END $$;
 
 CREATE FUNCTION sluice.note_command(event text, tag text, stack text, path text) RETURNS void LANGUAGE plpgsql
-  SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   starts CONSTANT boolean := event = 'ddl_command_start';
   in_block CONSTANT boolean := sluice.changing() = 'block';
