@@ -24,7 +24,11 @@ func (c *change) repair() error {
 	}
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned {
-			if repairs := c.tableRepairs(old, r); repairs != nil {
+			repairs, err := c.neededRepairs(old, r)
+			if err != nil {
+				return err
+			}
+			if repairs != nil {
 				copies := strconv.FormatBool(!old.Spread() || r.Kind == catalog.Reference)
 				tables = append(tables, func() error { return c.do(c.all(), privileged("quiet_table", r.QualifiedName(), copies)) })
 				tables = append(tables, repairs...)
@@ -62,6 +66,16 @@ func newBodies(cat *catalog.Catalog) (statements []shardwire.Statement) {
 		}
 	}
 	return statements
+}
+
+// neededRepairs is tableRepairs, less the move of a table without rows. Preparing for that costs each backend all its plans.
+func (c *change) neededRepairs(old, r *catalog.Relation) ([]func() error, error) {
+	if !old.Spread() {
+		if size, err := c.ask(sql(sizeSQL, r.QualifiedName())); err != nil || size.value() == "0" {
+			return nil, err
+		}
+	}
+	return c.tableRepairs(old, r), nil
 }
 
 func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {

@@ -88,6 +88,11 @@ func (c *change) runsQuery() bool {
 // start sends a batch. Only a statement's first has its schema version checked, since
 // txn.ErrStaleSchema promises that the statement had no effect, and none once the schema is locked.
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
+	if c.runsNoUsersCode() {
+		for i := range parts {
+			parts[i].Access.Traceless, parts[i].Access.NoCode, parts[i].Access.Draws = true, true, true
+		}
+	}
 	batch := txn.Batch{Statements: parts, OnlyDDL: !c.runsQuery()}
 	batch.LocksTables = c.Tree.GetLockStmt() != nil
 	if !batch.LocksTables && c.Options.Level != txn.Bare {
