@@ -19,12 +19,14 @@ const (
 	NoTables  Tables = ""
 	AllTables Tables = allBut
 
-	// Notifications stands for the table in which they wait for their listeners. No table has its OID, nor the next two.
+	// Notifications stands for the table in which they wait for their listeners. No table has its OID, nor the next three.
 	Notifications Tables = "\x00\x00\x00\x01"
 	// UnknownTables stands for those that the gateway's catalog lacks: system tables, temporary ones, and any that DDL has just made.
 	UnknownTables Tables = "\x00\x00\x00\x02"
 	// Catalogs is written only by transactions that change the schema.
 	Catalogs Tables = "\x00\x00\x00\x03"
+	// Definitions is written by all DDL but that which replaces or drops a function. That writes everything else.
+	Definitions Tables = "\x00\x00\x00\x04"
 )
 
 // Table returns the set of one table. In an Access, a partition or an inheriting table goes by the root of its tree.

@@ -4,7 +4,7 @@ Found by the SQL generator, which at first kept its sessions' DDL apart from the
 
 ## How it shows
 
-In a `READ COMMITTED` transaction that has had a result, a write across shards is under way when another session commits `CREATE FUNCTION`, `REVOKE` or the like. It gets 40001, where PostgreSQL goes on. With four sessions that each ran such DDL every 100 statements, one of 3,215 did.
+In a `READ COMMITTED` transaction that has had a result, a write across shards is under way when another session commits `CREATE TYPE` or the like. It gets 40001, where PostgreSQL goes on. With four sessions that each ran such DDL every 100 statements, one of 3,215 did.
 
 ## Cause
 
@@ -19,9 +19,12 @@ More kinds of statement now say what they concern.
 | Making, changing or dropping a trigger or policy | Its table | `ENABLE TRIGGER` and `ENABLE ROW LEVEL SECURITY` change as much, and did so already. |
 | `REVOKE` on named tables | Those | A plan rests only on rights to the tables that it lists. Sequences and views are left out. |
 | `CREATE SEQUENCE` | Itself | A table with a `serial` makes one too. |
+| Replacing or dropping a function, if no function may then do more than before | All statements that run code, and no other | No name gets a new meaning, and a plan that calls nothing rests on no body. |
 | A function whose name no other function or type has | Nothing | A call of a name that means nothing is never proved to stay on some tables, so any DDL concerns it. |
 
-A function that takes one argument is left out: `(x).name` calls it, and a plan that did not know it took that for a field. A replaced function would need a third kind of extent, "all that runs code", in the shard's core, and was not tried. A statement that runs stored code still restarts for any DDL that commits as it begins.
+A function that takes one argument is left out: `(x).name` calls it, and a plan that did not know it took that for a field. A statement that runs stored code still restarts for any DDL that commits as it begins.
+
+A replacement still claims to write every table, so that a call which follows its commit waits while that is in doubt. It leaves out only `Definitions`, a stand-in that all other DDL writes, so a transaction with other DDL too is not taken for one. Its claim now counts for the lock rule, so at `REPEATABLE READ` it may have to move its snapshot past another's `LOCK`. Having each statement with code read such a stand-in would be more exact, but it would give a call that uses no table a snapshot, and hold it up in a split.
 
 ## What was weighed
 
@@ -34,4 +37,4 @@ Neither was built. The generator runs DDL beside every statement that is its tra
 
 ## Test
 
-`TestADeploymentBetweenAStatementsSteps` and `TestDDLThatMayConcernAStatementRestartsIt` in `test/schema`. `TestUnrelatedDDLBetweenAStatementsSteps` there is marked as a known bug.
+`TestADeploymentBetweenAStatementsSteps`, `TestAReplacedFunctionConcernsOnlyStatementsThatRunCode` and `TestDDLThatMayConcernAStatementRestartsIt` in `test/schema`. `TestUnrelatedDDLBetweenAStatementsSteps` there is marked as a known bug.

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -51,4 +52,14 @@ func TestDDLThatMayConcernAStatementRestartsIt(t *testing.T) {
 		testcluster.WantError(t, s.moveRowsAround(ddl), "40001")
 	}
 	s.Run("DROP FUNCTION atan2(int, int)")
+}
+
+func TestAReplacedFunctionConcernsOnlyStatementsThatRunCode(t *testing.T) {
+	s := withRowsToMove(t)
+	const touch = "CREATE OR REPLACE FUNCTION touching() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM CURRENT_DATE + %d; RETURN NEW; END'"
+	s.RunEach("CREATE FUNCTION replaced() RETURNS int LANGUAGE sql RETURN 1", fmt.Sprintf(touch, 1))
+	testcluster.Check(t, s.moveRowsAround("CREATE OR REPLACE FUNCTION replaced() RETURNS int LANGUAGE sql RETURN 2", fmt.Sprintf(touch, 2), "DROP FUNCTION replaced"))
+	testcluster.WantError(t, s.moveRowsAround("BEGIN", fmt.Sprintf(touch, 3), "REVOKE TRUNCATE ON moving FROM sluice", "COMMIT"), "40001")
+	s.Run("CREATE FUNCTION checked(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END'; ALTER TABLE moving ADD CHECK (checked(k))")
+	testcluster.WantError(t, s.moveRowsAround("CREATE OR REPLACE FUNCTION checked(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > -1; END'"), "40001")
 }

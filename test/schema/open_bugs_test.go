@@ -17,8 +17,7 @@ func TestABlockWithTwoFaults(t *testing.T) {
 
 func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
 	s := withRowsToMove(t)
-	s.Run("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 1")
-	err := s.moveRowsAround("CREATE OR REPLACE FUNCTION unrelated() RETURNS int LANGUAGE sql RETURN 2")
+	err := s.moveRowsAround("CREATE TYPE unrelated AS ENUM ()")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
 

@@ -35,7 +35,7 @@ func standsApart(r *catalog.Relation) bool {
 	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned
 }
 
-// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or adds a function, and calls no user's function.
+// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or only a function, and calls no user's function.
 func (c *change) mayKeepToTables() bool {
 	drop := c.Tree.GetDropStmt()
 	if c.Tree.GetViewStmt().GetReplace() && c.relation(c.Tree.GetViewStmt().View) != nil {
@@ -53,7 +53,8 @@ func (c *change) mayKeepToTables() bool {
 			return false
 		}
 	case *pg.Node_DropStmt:
-		kinds := []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TRIGGER, pg.ObjectType_OBJECT_POLICY}
+		kinds := []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TRIGGER, pg.ObjectType_OBJECT_POLICY,
+			pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE}
 		if !slices.Contains(kinds, drop.RemoveType) || drop.Behavior == pg.DropBehavior_DROP_CASCADE {
 			return false
 		}
@@ -85,7 +86,12 @@ func (c *change) declareExtent() error {
 
 // extent returns the statement's Access, or one that proves nothing and false.
 func (c *change) extent() (shardwire.Access, bool) {
-	var locks, writes shardwire.Tables
+	if c.changesOnlyCode() {
+		return onTables(shardwire.NoTables, shardwire.Share, shardwire.AllTables.Without(shardwire.Definitions)), true
+	} else if c.dropsFunction() {
+		return shardwire.Access{}, false
+	}
+	locks, writes := shardwire.NoTables, shardwire.Definitions
 	var concerned []*catalog.Relation
 	mode := shardwire.Share
 	for _, l := range c.took {
@@ -129,6 +135,26 @@ func (c *change) extent() (shardwire.Access, bool) {
 		writes.Add(shardwire.Table(r.OID))
 	}
 	return onTables(locks, mode, writes), true
+}
+
+func (c *change) dropsFunction() bool {
+	kind := c.Tree.GetDropStmt().GetRemoveType()
+	return kind == pg.ObjectType_OBJECT_FUNCTION || kind == pg.ObjectType_OBJECT_PROCEDURE
+}
+
+// changesOnlyCode reports whether the statement has replaced or dropped a function, and changed no plan that calls none.
+// No name has come to mean something new, no function may do more than before, and no table has changed with it.
+func (c *change) changesOnlyCode() bool {
+	if !c.dropsFunction() && !c.Tree.GetCreateFunctionStmt().GetReplace() || len(c.took) > 0 || c.after.ChangesCode(c.before) {
+		return false
+	}
+	return !slices.ContainsFunc(c.after.UserFunctions(), func(f *catalog.Function) bool {
+		old := c.before.FunctionByOID(f.OID)
+		return old == nil || old.Defaults != f.Defaults || old.Variadic != f.Variadic || f.Implicit && old.Source != f.Source
+	}) && !slices.ContainsFunc(c.after.Relations(), func(r *catalog.Relation) bool {
+		old := c.before.RelationByOID(r.OID)
+		return old == nil || old.Fingerprint != r.Fingerprint
+	})
 }
 
 // isUnusedView reports whether r is a view that the statement has made, and that no code can come to use.

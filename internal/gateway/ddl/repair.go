@@ -38,10 +38,10 @@ func (c *change) repair() error {
 	if len(steps)+len(tables) == 0 {
 		return nil
 	}
-	c.narrow = c.narrow && tables == nil && !slices.ContainsFunc(c.after.UserFunctions(), func(f *catalog.Function) bool {
+	c.narrow = c.narrow && tables == nil && (c.changesOnlyCode() || !slices.ContainsFunc(c.after.UserFunctions(), func(f *catalog.Function) bool {
 		_, differs := f.Rebound()
 		return differs && c.before.FunctionByOID(f.OID) != nil
-	})
+	}))
 	if len(tables) > 0 {
 		steps = append(steps, func() error {
 			return c.do(c.all(), privileged("begin_change", string(single), ""), privileged("begin_move"))

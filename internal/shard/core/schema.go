@@ -50,16 +50,33 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 	if r.Schema == 0 || r.Schema == c.version() {
 		return true
 	}
-	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool { return slices.ContainsFunc(r.Statements, e.Concerns) })
+	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool {
+		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool { return concerns(e, s) })
+	})
 }
 
 // outlives is plannedFor for a Request that has begun. Running a slow one again for every change would never end.
 func (c *Core) outlives(r *shardwire.Request) bool {
 	return r.Schema == c.version() || !c.missed(r, func(e *commit.Entry) bool {
 		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
-			return e.Concerns(s) && (e.ChangesCode || s.Access.LocksTables() || s.Options&shardwire.Describe != 0 || e.Alters(s))
+			return concerns(e, s) && (e.ChangesCode || s.Access.LocksTables() || s.Options&shardwire.Describe != 0 || alters(e, s))
 		})
 	})
+}
+
+// concerns and alters are the footprint's, but that a change of code alone matters to all that runs code, and to nothing else.
+func concerns(e *commit.Entry, s shardwire.Statement) bool {
+	if e.ChangesOnlyCode() {
+		return alters(e, s) || s.Access.LocksTables() || s.Options&shardwire.Describe != 0
+	}
+	return e.Concerns(s)
+}
+
+func alters(e *commit.Entry, s shardwire.Statement) bool {
+	if e.ChangesOnlyCode() {
+		return !s.Access.NoCode || !s.Access.Proved()
+	}
+	return e.Alters(s)
 }
 
 // missed reports whether a change that r was not planned for passes a test, or may have.
@@ -92,5 +109,5 @@ func (c *Core) stillPlanned(b *Branch) bool {
 	case !locksLate(&b.Job.Statements[checked-1]): // its functions use no table, unless they are replaced
 		return b.Job.Statements[checked-1].Access.NoCode || r.Schema >= c.codeChanged && !slices.ContainsFunc(c.changes, schemaChange.landsCode)
 	}
-	return !c.missed(r, func(e *commit.Entry) bool { return e.Alters(b.Job.Statements[checked-1]) })
+	return !c.missed(r, func(e *commit.Entry) bool { return alters(e, b.Job.Statements[checked-1]) })
 }

@@ -1,0 +1,47 @@
+# Slow paths: DDL, distributing a table, and pgbench -i
+
+Against Citus, `create_distributed_table` took 4 to 5 times as long and `pgbench -i` over twice. A trivial DDL statement took 130 to 430 ms, and 200 partitions 41 s. [Serial keys](sequences.md#a-serial-key-in-a-lone-insert) have their own entry.
+
+Figures in the text are single runs on 3 crowded cores with four shards of one, and show only proportions. `pg_stat_statements` with `track = all` and `track_planning` found each cause.
+
+## DDL
+
+The statement itself took under 2 ms. The rest was Sluice's own functions, on shard 0 and then on the others.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| A function in `LANGUAGE sql` is planned at each call, and these have large queries over the catalogs. `digest_of_roles` took 2.5 ms to plan and ran three times, since an `UPDATE` of no rows in `pg_authid` has the node compare all roles. | They are PL/pgSQL, and return early. | 200 partitions: 21.1 to 11.4 s |
+| The same in what watches `ALTER TABLE`, and in the list of emptied tables. | The same. | Within the noise |
+| Setting `session_replication_role` drops all of a backend's plans, and the move of an empty table set it. | Nothing is prepared for a table without rows. | Distributing one: about 200 to 65 ms, and the next statement no longer plans afresh |
+| DDL makes its backend private to its session, so each session's first statement ran on a new one. | A lone statement that can call no user's function leaves it shared. | A new session's `CREATE TABLE`: 180 or more to about 70 ms |
+
+A wrong guess was that distributing a table got a new backend. The count of started backends showed that it did not.
+
+In a transaction with several statements the backend stays private: code that runs after the DDL compiles against types that may be rolled back.
+
+What is left has no single cause. Each statement scans the users' part of some fifteen catalogs, on every shard, and takes five round trips and a commit in two phases. Reaching five times PostgreSQL's time for partitions would take a list of the objects that a command has touched, in place of those scans. That was not built.
+
+## Distributing a table
+
+Shard 0 computed each row's shard in SQL, once to copy it and once to delete it, at about 4 µs each. That was 9.4 of 9.9 s for a million rows.
+
+| Option | Judgement |
+| --- | --- |
+| `COPY (DELETE ... RETURNING)` | Still one hash for each row in SQL, and a second for most. |
+| Truncate shard 0 and fill it again | It leaves no dead rows, but needs room for shard 0's share meanwhile, and foreign keys forbid it. |
+| The gateway hashes each key's canonical text, and tells shard 0 the places of the rows that stay | Chosen. It goes by 32 MiB of pages at a time, which bounds that list. |
+
+The same million rows then took 3.7 to 5.9 s, and 2.3 s without the page guard. Rows that must go through their owner's role are still hashed in SQL.
+
+## pgbench -i
+
+It sends each row as a message of its own. For a plain table the gateway passed each on by itself, and now gathers 64 KiB. For a million rows:
+
+| | Seconds | Of that, COPY |
+| --- | --- | --- |
+| PostgreSQL | 1.19 | 0.76 |
+| Before | 7.68 | 4.56 |
+| After | 5.3, 6.1, 7.2 | 2.4, 3.4, 3.5 |
+| After, without the page guard | 1.35 | 0.67 |
+
+So the [page guard](page-guard.md) was nearly all that remained. It judges each extension of a file, and each read of a page outside the shared buffers, of which there were 128 MB.
