@@ -28,6 +28,8 @@ var reasons = map[string]string{
 	"backend_setting":            "it is current_setting",
 	"backend_receive_id":         "no statement can make its argument",
 	"backend_reg_in":             "these are the input functions of regclass and its kin",
+	"own_time_in":                "these are the input functions of dates and times",
+	"plan_memory":                "it gives only the size of all plans on the caller's backend",
 	"buffer_in":                  "it only fails",
 	"buffer_out":                 "it only fails",
 	"chars_in":                   "it converts a string",
@@ -57,7 +59,10 @@ var reasons = map[string]string{
 	"sizes":                      "pg_table_size and its kin tell as much",
 }
 
-var objectInput = regexp.MustCompile(`^backend_reg[a-z]+_in$`)
+var (
+	objectInput = regexp.MustCompile(`^backend_reg[a-z]+_in$`)
+	timeInput   = regexp.MustCompile(`^own_(date|time[a-z]*)_in$`)
+)
 
 func TestWhatAnOrdinaryRoleCanUseHasAReason(t *testing.T) {
 	s := installed(t)
@@ -68,7 +73,7 @@ func TestWhatAnOrdinaryRoleCanUseHasAReason(t *testing.T) {
 	}
 	unused := maps.Clone(reasons)
 	for _, name := range open {
-		if name = objectInput.ReplaceAllString(name, "backend_reg_in"); reasons[name] == "" {
+		if name = timeInput.ReplaceAllString(objectInput.ReplaceAllString(name, "backend_reg_in"), "own_time_in"); reasons[name] == "" {
 			t.Errorf("any role can use sluice.%s: close it, or give the reason", name)
 		}
 		delete(unused, name)
