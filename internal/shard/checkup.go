@@ -20,6 +20,9 @@ const (
 	checkupTime     = time.Minute
 	// checkupShare stretches the interval for a catalog so large that a checkup takes long.
 	checkupShare = 100
+	// A busy member's files are measured every busySizesInterval, and its checkups come every longestInterval.
+	busySizesInterval = 5 * time.Second
+	longestInterval   = time.Minute
 )
 
 // checkUp runs until ctx ends.
@@ -38,12 +41,19 @@ func (n *node) checkUp(ctx context.Context) {
 		if began >= sizesDue {
 			changed = n.postgres.FilesShrank() || changed
 			sizesDue = began + min(checkupShare*(alarm.Now()-began), checkupInterval)
+			if n.postgres.IsBusy() {
+				sizesDue = max(sizesDue, began+busySizesInterval)
+			}
 		}
 		if !changed && began < due {
 			continue
 		}
 		n.checkOnce(ctx)
-		due = alarm.Now() + min(max(checkupInterval, checkupShare*(alarm.Now()-began)), 3*checkupInterval)
+		interval := min(max(checkupInterval, checkupShare*(alarm.Now()-began)), longestInterval)
+		if n.postgres.IsBusy() {
+			interval = longestInterval
+		}
+		due = alarm.Now() + interval
 	}
 }
 

@@ -59,8 +59,10 @@ func (t *Tracker) Run(ctx context.Context) {
 	t.Consistent()
 	go t.keep(ctx)
 	go t.removals.run(ctx)
+	var load walLoad
 	for ok := true; ok; ok = nextPulse(ctx) {
 		_ = t.CatchUp() // it is tried again
+		t.busy.Store(load.note(wal.LSN(t.passed.Load())))
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 	// scrubShare is the part of the time that it works, and scrubBurst how much of that it may save up.
 	scrubShare = 100
 	scrubBurst = 200 * time.Millisecond
+	// busyShare is that part while the member IsBusy. A primary's statements wait for each pulse's work, which is then a millisecond.
+	busyShare = 500
 	// firstScrub is how long a node that has just started looks at files that changed meanwhile, before it takes part.
 	firstScrub = time.Second
 	// rescrubTime is the least time between two readings of a file that has not changed.
@@ -44,6 +46,8 @@ type Scrub struct {
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
 	busyUntil, began time.Duration
 	buffer           []byte
+	// learns says that it is on its first round, and pages have no bounds until that has seen them.
+	learns bool
 	// requests brings those who want a pass at full speed, and waiting holds them until one begins.
 	requests chan request
 	waiting  []request
@@ -87,7 +91,9 @@ func StartScrub(ctx, lifetime context.Context, tracker *Tracker, extents *Extent
 }
 
 func (c *Scrub) run(ctx context.Context, passed chan<- struct{}) {
+	c.learns = true
 	_ = c.round(ctx) // PostgreSQL reports what it cannot read
+	c.learns = false
 	for close(passed); ctx.Err() == nil; {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
 		c.rest(ctx, alarm.Pulse())
@@ -155,13 +161,22 @@ func (c *Scrub) pace(ctx context.Context) error {
 	default:
 	}
 	if !c.hurried && len(c.waiting) == 0 {
-		c.busyUntil += min(alarm.Now()-c.began, scrubBurst) * scrubShare // more than that is a stall
+		c.charge(min(alarm.Now()-c.began, scrubBurst)) // more than that is a stall
 		for alarm.Now() < c.busyUntil && ctx.Err() == nil && len(c.waiting) == 0 {
 			c.rest(ctx, alarm.Pulse())
 		}
 	}
 	c.began = alarm.Now()
 	return ctx.Err()
+}
+
+// charge saves up no time on a busy member, whose statements would wait for all of it at once.
+func (c *Scrub) charge(work time.Duration) {
+	if c.learns || !c.tracker.IsBusy() {
+		c.busyUntil += work * scrubShare
+	} else {
+		c.busyUntil = max(c.busyUntil, alarm.Now()-alarm.Period) + min(work*busyShare, scrubBurst*scrubShare)
+	}
 }
 
 // round reads each file that is due, and returns the first failure.

@@ -41,6 +41,7 @@ type Tracker struct {
 	resumed bool
 	// consistent says that no file is ahead of replay any more.
 	consistent atomic.Bool
+	busy       atomic.Bool
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
 	replayed, passed atomic.Uint64
 	journal          journal

@@ -49,6 +49,12 @@ func (s *Server) KeepsFiles() bool {
 	return log != nil && log.tracker.KeepsFiles()
 }
 
+// IsBusy reports whether searches for damage should give way to clients.
+func (s *Server) IsBusy() bool {
+	p := s.running.Load()
+	return p != nil && p.tracker.IsBusy()
+}
+
 var errNotRunning = errors.New("PostgreSQL is not running")
 
 // lacksDatabase reports whether a connection failed because the shard is so new that it has none.
