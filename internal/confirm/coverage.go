@@ -1,15 +1,21 @@
 package confirm
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
 
 // Coverage tells a shard's primary which round shows that a tick belongs to its term. It does no I/O.
 //
 // A successor is elected before it asks for its first tick. If a round is confirmed, none had been elected when
 // that round began. So all of a successor's commits lie above every tick that the primary had heard of by then.
+// They also lie above every later tick up to which, by a beat, no other term has started.
 type Coverage struct {
 	ask       func() Round
 	confirmed Round
 	covered   uint64
+	latest    timestamp.Beat
 	// pending has the rounds that were asked for and are not confirmed, in order. Rounds makes that two.
 	pending []cover
 }
@@ -22,6 +28,22 @@ type cover struct {
 
 // NewCoverage takes a function that returns the first round to begin after its call, as Asker.Ask does.
 func NewCoverage(ask func() Round) Coverage { return Coverage{ask: ask} }
+
+// Hear takes a beat. Each round that covers its Started then covers its Tick.
+func (c *Coverage) Hear(b timestamp.Beat) {
+	c.latest.Raise(b)
+	if c.covered >= b.Started {
+		c.covered = max(c.covered, b.Tick)
+	}
+	for i := range c.pending {
+		if p := &c.pending[i]; p.tick >= b.Started {
+			p.tick = max(p.tick, b.Tick)
+		}
+	}
+}
+
+// Latest returns the beat with the highest tick.
+func (c *Coverage) Latest() timestamp.Beat { return c.latest }
 
 // Next returns a round that begins after the call. Heard is the highest tick that the primary knows.
 func (c *Coverage) Next(heard uint64) Round {

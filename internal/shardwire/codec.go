@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/strain"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/trace"
 )
 
@@ -24,7 +25,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
 	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since)
-	b = appendNumbers(b, r.View.Pinned)
+	b = appendBeat(appendNumbers(b, r.View.Pinned, bit(r.AwaitsBeat)), r.Beat)
 	b = appendAttempt(b, r.Attempt)
 	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
 	b = appendKnown(b, r.Role, texts)
@@ -67,7 +68,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.Floor = d.timestamp()
 	r.View.Sure = d.timestamp()
 	r.View.Since = d.timestamp()
-	r.View.Pinned = d.number()
+	r.View.Pinned, r.AwaitsBeat, r.Beat = d.number(), d.number() != 0, d.beat()
 	r.Attempt = d.attempt()
 	r.Guard.Session, r.Guard.Seq = d.number(), d.number()
 	r.Role = d.known(texts)
@@ -159,7 +160,7 @@ func (m *Done) bits() [8]*bool {
 // Append implements link.Message.
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
-	b = appendNumbers(b, pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
+	b = appendNumbers(appendBeat(b, m.Beat), bit(m.Stands), pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
 	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt)
 	for _, micros := range &m.Stay {
 		b = appendNumbers(b, uint64(micros))
@@ -175,11 +176,24 @@ func (d *decoder) stay() (s trace.Stay) {
 	return s
 }
 
+// PeekDone returns the Beat and Stands of an encoded Done.
+func PeekDone(payload []byte) (beat timestamp.Beat, stands bool) {
+	d := decoder{rest: payload}
+	return d.beat(), d.number() != 0
+}
+
+func appendBeat(b []byte, beat timestamp.Beat) []byte {
+	return appendNumbers(b, beat.Tick, beat.Started)
+}
+
+func (d *decoder) beat() timestamp.Beat { return timestamp.Beat{Tick: d.number(), Started: d.number()} }
+
 // Decode fills m from payload. Rows and Error point into payload.
 func (m *Done) Decode(payload []byte) error {
 	d := decoder{rest: payload}
-	packed := d.number()
+	beat, stands, packed := d.beat(), d.number() != 0, d.number()
 	*m = Done{
+		Beat: beat, Stands: stands,
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
 		HeldAt: d.timestamp(), Stay: d.stay(), TableLocks: d.tableLocks(),
@@ -238,13 +252,13 @@ func (Decision) Kind() link.Kind { return KindDecision }
 
 // Append implements link.Message.
 func (m Decision) Append(b []byte) []byte {
-	return appendNumbers(b, bit(m.Committed), m.At.Tick, m.At.Counter)
+	return appendBeat(appendNumbers(b, bit(m.Committed), m.At.Tick, m.At.Counter), m.Beat)
 }
 
 // Decode fills m from payload.
 func (m *Decision) Decode(payload []byte) error {
 	d := decoder{rest: payload}
-	*m = Decision{Committed: d.number() != 0, At: d.timestamp()}
+	*m = Decision{Committed: d.number() != 0, At: d.timestamp(), Beat: d.beat()}
 	return d.finish()
 }
 

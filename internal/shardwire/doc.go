@@ -12,6 +12,10 @@
 // Nothing leaves the node until every commit that it could reveal is durable, and only under the
 // node's lease. If that takes seconds, the Request fails with NotPrimary, or Unknown if it commits.
 //
+// A clock can stop, so the node also has a standby confirm its term, in a round that covers the timestamps which its
+// answer tells of. A Beat makes one round cover all up to its Tick. A message that lacks one only costs a round.
+// That the term lasted until the Request was sent is shown by another round or, with AwaitsBeat, by the gateway's next beat.
+//
 // A session may have MaxSessionBackends streams with a backend on one shard. More wait, and then fail.
 //
 // # What a statement sees

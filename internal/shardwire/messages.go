@@ -97,6 +97,10 @@ type Done struct {
 	// Clock is the shard's clock, and Schema its schema version, or zero while that is changing.
 	Clock  timestamp.Timestamp
 	Schema uint64
+	// Beat is the latest that the shard has heard.
+	Beat timestamp.Beat
+	// Stands says that the answer need wait for no beat: it shows no data, or tells of a commit or vote that a standby has acknowledged.
+	Stands bool
 	// At is the snapshot that the statements saw, under Movable and Latest, and after a miss under Late.
 	At timestamp.Timestamp
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
@@ -153,6 +157,8 @@ type Rollback struct{}
 type Decision struct {
 	Committed bool
 	At        timestamp.Timestamp
+	// Beat is the latest that the gateway has heard.
+	Beat timestamp.Beat
 }
 
 // Probe looks for a cycle of waits that leads back to Origin.

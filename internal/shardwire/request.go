@@ -21,6 +21,10 @@ type Request struct {
 	// Clock is the highest timestamp that the gateway has seen.
 	Clock   timestamp.Timestamp
 	Attempt txid.Attempt
+	// Beat is the latest that the gateway has heard. AwaitsBeat says that it holds the
+	// answer back until a later one has the same Started, so that the node need begin no round.
+	Beat       timestamp.Beat
+	AwaitsBeat bool
 	// Age is the tick, or any earlier one, at which the transaction's first attempt began.
 	// Lower is older; Attempt.Key breaks ties.
 	Age uint64

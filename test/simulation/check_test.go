@@ -37,6 +37,10 @@ const (
 	schemas check = "schemas"
 	// terms: no primary tells of the state at a timestamp that belongs to a later term.
 	terms check = "terms"
+	// ticks: each is above all that had been given when it was asked for.
+	ticks check = "ticks"
+	// thrift: with nothing wrong, a primary's first round is its last.
+	thrift check = "thrift"
 	// protocol: neither machine panics, or gives the other, PostgreSQL or a client what it cannot use.
 	protocol check = "protocol"
 )
@@ -54,6 +58,7 @@ func (w *world) checkHistory() {
 	t := &truth{versions: map[rowID][]*write{}}
 	for _, n := range w.primaries {
 		w.checkIdle(n)
+		w.checkThrift(n)
 		for _, row := range n.db.order {
 			t.add(row, n.db.rows[row])
 		}
@@ -65,7 +70,7 @@ func (w *world) checkHistory() {
 			w.checkRevealed(t, try)
 		}
 	}
-	if len(w.violations) == 0 || len(w.violations) == 1 && w.violations[terms] != "" {
+	if w.violatesOnly(terms, ticks, thrift) {
 		w.checkOrder(t)
 	}
 }
@@ -196,4 +201,13 @@ func (r *result) observed() []*write {
 		return r.reached
 	}
 	return r.saw
+}
+
+func (w *world) violatesOnly(checks ...check) bool {
+	for c := range w.violations {
+		if !slices.Contains(checks, c) {
+			return false
+		}
+	}
+	return true
 }

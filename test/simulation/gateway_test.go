@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/proof"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/link"
@@ -19,13 +20,17 @@ type gateway struct {
 	process
 	links    []*conn
 	clock    timestamp.Timestamp
-	lastTick uint64
+	beats    *beater
 	schema   uint64
 	sessions []*session
 }
 
 func (w *world) newGateway() *gateway {
-	return &gateway{links: make([]*conn, w.shape.shards), schema: 1, clock: timestamp.Timestamp{Tick: w.lastTick}}
+	g := &gateway{links: make([]*conn, w.shape.shards), schema: 1, clock: timestamp.Timestamp{Tick: w.lastTick}}
+	g.beats = w.newBeater(&g.process)
+	g.beats.keeper = proof.NewKeeper(g.beats.askBeat, func() time.Duration { return w.now })
+	g.beats.askBeat()
+	return g
 }
 
 // linked returns the link to a shard, or nil if there is none and the shard has no primary.
@@ -57,15 +62,16 @@ type env struct{ *session }
 func (e env) Now() time.Duration         { return e.now }
 func (e env) Shards() int                { return e.shape.shards }
 func (e env) Clock() timestamp.Timestamp { return e.gateway.clock }
-func (e env) Oracle() (uint64, bool)     { return e.gateway.lastTick, e.oracle.pauses > 0 }
-func (e env) Replayable() bool           { return !e.exposed }
-func (e env) Wake(bool)                  { e.wake() }
-func (env) Committed(int)                {}
-func (e env) Unknown(why string) error   { return shards.UnknownOutcome(e.core.ID().ID, why) }
+func (e env) Oracle() (uint64, bool) {
+	return e.gateway.beats.asker.Latest().Beat.Tick, e.holder.pauses > 0
+}
+func (e env) Replayable() bool         { return !e.exposed }
+func (e env) Wake(bool)                { e.wake() }
+func (env) Committed(int)              {}
+func (e env) Unknown(why string) error { return shards.UnknownOutcome(e.core.ID().ID, why) }
 
 func (e env) AskTick(serial uint64) {
-	e.askTick(e.on, func(tick timestamp.Timestamp) {
-		e.gateway.lastTick = max(e.gateway.lastTick, tick.Tick)
+	e.gateway.beats.askTick(false, func(tick timestamp.Timestamp) {
 		e.core.Ticked(serial, tick)
 		e.stepped()
 	})
@@ -76,7 +82,16 @@ func (e env) Open(s *attempt.Stream, _ bool) (attempt.Port, uint64, error) {
 	if c == nil {
 		return nil, 0, link.ErrBroken
 	}
-	return c.open(receiver{e.session, s}), c.node.term, nil
+	port := new(proof.Stream)
+	return port, c.node.term, port.Open(e.gateway.beats.keeper, c, receiver{e.session, s})
+}
+
+// Open implements proof.Link.
+func (c *conn) Open(h link.Handler) (proof.Port, error) {
+	if c.near.down {
+		return nil, link.ErrBroken
+	}
+	return c.open(h), nil
 }
 
 func (e env) Resolve(home int, term uint64, id txid.Attempt, patience time.Duration) {

@@ -54,6 +54,14 @@ func (n *node) upheldBy(standby string) bool {
 	return !n.deposed || n.ousting == yielded && standby == standbys[0]
 }
 
+// checkThrift passes over schedules in which a home was asked, since a Resolve and its answer carry no beat.
+func (w *world) checkThrift(n *node) {
+	asked := slices.ContainsFunc(w.primaries, func(n *node) bool { return n.core.Counts.Questions > 0 })
+	if rounds := n.rounds.Confirmed(); w.shape.calm && !asked && rounds > 1 {
+		w.broke(thrift, "shard %d has run %d rounds", n.shard, rounds)
+	}
+}
+
 // askRound and beginRound stand in for a confirm.Asker.
 func (n *node) askRound() confirm.Round {
 	round := n.rounds.Want()

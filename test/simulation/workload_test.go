@@ -14,7 +14,7 @@ type shape struct {
 	clients, transactions  int
 	// The usual times of a message, a step in PostgreSQL, a flush, a goroutine's wake-up and a client's pause.
 	network, work, disk, wakeUp, thinking time.Duration
-	epoch, outage                         time.Duration
+	epoch, gap, outage                    time.Duration
 	// The chances that a delay is much longer, that rows leave early, that a snapshot is left
 	// till later, that a transaction is cancelled or looked up, and that a step has a fault.
 	jitter, streaming, late, meddling, faultRate float64
@@ -32,7 +32,7 @@ func (w *world) chooseShape() shape {
 		shards: oneOf(w, 1, 2, 2, 2, 3, 3), keys: oneOf(w, 2, 3, 4, 6), backends: oneOf(w, 4, 64, 64, 64),
 		network: oneOf(w, 20*us, 100*us, 500*us), work: oneOf(w, 10*us, 50*us, 300*us), disk: oneOf(w, 50*us, 500*us),
 		wakeUp: oneOf(w, us, 50*us), thinking: oneOf(w, 10*us, 300*us, 2*ms),
-		epoch: oneOf(w, 0, ms, 4*ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
+		epoch: oneOf(w, 0, ms, 4*ms), gap: oneOf(w, 0, 0, 0, ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004), lapses: oneOf(w, 0.05, 0.05, 0.4),
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/proof"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 )
@@ -27,6 +28,7 @@ type Manager struct {
 	bulk   *admit.Gate
 	pacer  admit.Pacer
 	habits *habits
+	proofs *proof.Keeper
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64
@@ -41,6 +43,7 @@ type Manager struct {
 func NewManager(c Config) *Manager {
 	m := &Manager{config: c, bulk: c.Gate.NewBulk(), habits: newHabits()}
 	m.pacer.Slowest = c.SlowestExport
+	m.watchBeats()
 	c.Oracle.ReportOldest(m.sweep)
 	_ = prometheus.Register(m) // it fails only for a process's second Manager
 	return m

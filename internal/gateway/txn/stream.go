@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/proof"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/link"
@@ -54,9 +55,14 @@ func (e *env) Open(s *attempt.Stream, bulk bool) (attempt.Port, uint64, error) {
 	if l == nil {
 		return nil, 0, link.ErrBroken
 	}
-	port, err := l.Open(&receiver{(*Txn)(e), s})
-	return port, l.Term, err
+	r := &receiver{txn: (*Txn)(e), stream: s}
+	return &r.port, l.Term, r.port.Open(e.manager.proofs, provedLink{l}, r)
 }
+
+// provedLink is a link as package proof sees it.
+type provedLink struct{ *shards.Link }
+
+func (l provedLink) Open(h link.Handler) (proof.Port, error) { return l.Link.Open(h) }
 
 // Resolve heeds no Interrupt, because the home's answer is worth more to the client than 08007.
 func (e *env) Resolve(home int, term uint64, id txid.Attempt, patience time.Duration) {
@@ -103,6 +109,7 @@ func (e *env) Ticked(serial uint64, tick timestamp.Timestamp) {
 type receiver struct {
 	txn    *Txn
 	stream *attempt.Stream
+	port   proof.Stream
 }
 
 // Receive implements link.Handler.
@@ -147,9 +154,11 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	if err := done.Decode(payload); err != nil {
 		return err
 	}
+	done.Stay.Add(trace.Confirmation, r.port.Waited())
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
 	m.report(r.stream.Shard, c, &done)
+	m.paceBeats(done.Strain)
 	r.txn.path.Trip(r.stream.Shard, c.SentAt, time.Since(epoch), &done.Stay)
 	r.txn.large = r.txn.large || c.Large()
 	deliver(c, copyRows(done.Rows))

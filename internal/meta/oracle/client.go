@@ -3,48 +3,54 @@ package oracle
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/oracle/beat"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 const (
-	// beat is how often a gateway reports, and how long an ask waits before it goes to every meta node.
-	beat = 100 * time.Millisecond
-	// refreshBeats is how often a client that does not report refreshes Last.
-	refreshBeats = 5
+	// reportPeriod is how often a gateway reports.
+	reportPeriod = 100 * time.Millisecond
+	// refreshPeriods is how often a client that does not report refreshes Last.
+	refreshPeriods = 5
 )
 
-// Client gets ticks. It has one ask on the way at a time; all callers who come
-// meanwhile share the next. It needs Run or Follow.
+// Client runs beats. All callers who come while none can begin share the next. It needs Run or Follow to keep Last fresh.
 type Client struct {
-	dialer *link.Dialer
-	last   atomic.Uint64
-	oldest atomic.Pointer[func() timestamp.Timestamp]
-	// silent counts the beats for which the ask on the way has gone unanswered.
+	dialer  *link.Dialer
+	born    time.Time
+	last    atomic.Uint64
+	oldest  atomic.Pointer[func() timestamp.Timestamp]
+	watcher atomic.Pointer[Watcher]
+	gap     atomic.Int64
+	// silent counts the periods for which a beat has gone unanswered.
 	silent atomic.Int64
 
-	mu      sync.Mutex
+	mu    sync.Mutex
+	asker beat.Asker
+	// question is the last that was sent, and report the Oldest of the next.
+	question beat.Question
+	report   uint64
+	// tickets wait for beats, in order.
+	tickets []*ticket
+	timer   *time.Timer
+	// ringsAt is zero unless the timer is set.
+	ringsAt time.Duration
 	nodes   []*node
-	holder  *node   // answered last; nil if its stream has ended since
-	ask     ask     // the latest sent
-	sent    *Ticket // waits for the answer to ask
-	waiting *Ticket // goes out when sent is answered
 	// metas, if set, knows of meta nodes that have moved.
 	metas func() []string
-	// following counts the calls of Follow.
-	following int
+	// users counts the calls that need the meta nodes to be asked again and again.
+	users int
 }
 
 // NewClient returns a client of the meta nodes at the given link addresses.
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
-	c := &Client{dialer: dialer}
+	c := &Client{dialer: dialer, born: time.Now().Add(-time.Second)}
 	c.learn(metaAddrs)
 	return c
 }
@@ -58,16 +64,26 @@ func (c *Client) FollowMoves(metas func() []string) *Client {
 	return c
 }
 
-// Ticket is a tick that has been asked for. It may be dropped, shared or waited for repeatedly.
-type Ticket struct {
-	done          chan struct{}
-	tick, horizon uint64
-	waiters       []waiter
-}
-
 // Listener takes the ticks that Notify asked for. It runs on a link's goroutine, and must not block.
 type Listener interface {
 	Ticked(serial uint64, tick timestamp.Timestamp)
+}
+
+// Watcher hears of every beat before anyone has its tick. It must not block, and may hear of two out of order.
+type Watcher interface {
+	// Beaten says that all beats up to serial have come back.
+	Beaten(serial uint64, b timestamp.Beat)
+	// Late says that a beat is overdue.
+	Late(serial uint64)
+}
+
+// ticket is for those who wait for one beat's tick.
+type ticket struct {
+	serial  uint64
+	waiters []waiter
+	// done, if anyone waits for it, is closed once answer is set.
+	done   chan struct{}
+	answer beat.Answer
 }
 
 type waiter struct {
@@ -75,39 +91,61 @@ type waiter struct {
 	serial   uint64
 }
 
-// Done is closed once Wait would not block.
-func (t *Ticket) Done() <-chan struct{} { return t.done }
+// Watch sets the client's one Watcher.
+func (c *Client) Watch(w Watcher) { c.watcher.Store(&w) }
 
-// Wait returns the tick, waiting through any failover until ctx ends.
-func (t *Ticket) Wait(ctx context.Context) (timestamp.Timestamp, error) {
-	select {
-	case <-t.done:
-		return timestamp.Timestamp{Tick: t.tick}, nil
-	case <-ctx.Done():
-		return timestamp.Timestamp{}, fmt.Errorf("wait for the timestamp oracle: %w", ctx.Err())
+// Pace sets the least time between two beats.
+func (c *Client) Pace(gap time.Duration) {
+	if c.gap.Load() != int64(gap) {
+		c.gap.Store(int64(gap))
 	}
 }
 
-// Ask asks for a tick greater than every tick that anyone had received before the call. It does not block.
-func (c *Client) Ask() *Ticket {
+// AskBeat returns the serial of the first beat that begins after the call, and sees to it that it does. It does not block.
+func (c *Client) AskBeat() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.next()
+	return c.want(false)
 }
 
-// Notify is Ask for a caller that has no goroutine to wait with. The listener gets serial back with the tick.
+// Notify is Tick for a caller that has no goroutine to wait with. The listener gets serial back with the tick.
 func (c *Client) Notify(listener Listener, serial uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ticket := c.next()
-	ticket.waiters = append(ticket.waiters, waiter{listener, serial})
+	t := c.ticket(false)
+	t.waiters = append(t.waiters, waiter{listener, serial})
+}
+
+// Tick returns a tick greater than every tick that anyone had received before the call. It waits through any failover until ctx ends.
+func (c *Client) Tick(ctx context.Context) (timestamp.Timestamp, error) {
+	answer, err := c.await(ctx, false)
+	return timestamp.Timestamp{Tick: answer.Beat.Tick}, err
+}
+
+// Start is Tick for a shard's primary that has been elected, and has yet to serve. Later beats tell of its term.
+func (c *Client) Start(ctx context.Context) (timestamp.Timestamp, error) {
+	answer, err := c.await(ctx, true)
+	return timestamp.Timestamp{Tick: answer.Beat.Tick}, err
+}
+
+func (c *Client) await(ctx context.Context, starts bool) (beat.Answer, error) {
+	defer c.use()()
+	c.mu.Lock()
+	t := c.ticket(starts)
+	if t.done == nil {
+		t.done = make(chan struct{})
+	}
+	c.mu.Unlock()
+	select {
+	case <-t.done:
+		return t.answer, nil
+	case <-ctx.Done():
+		return beat.Answer{}, fmt.Errorf("wait for the timestamp oracle: %w", ctx.Err())
+	}
 }
 
 // Silence returns for how long the oracle has not answered. It needs Run.
-func (c *Client) Silence() time.Duration { return time.Duration(c.silent.Load()) * beat }
-
-// Tick is Ask and Wait.
-func (c *Client) Tick(ctx context.Context) (timestamp.Timestamp, error) { return c.Ask().Wait(ctx) }
+func (c *Client) Silence() time.Duration { return time.Duration(c.silent.Load()) * reportPeriod }
 
 // Last returns the highest tick seen, which Run keeps under a second old while
 // the oracle serves. It is zero before the first.
@@ -124,24 +162,21 @@ func (c *Client) ReportOldest(oldest func() timestamp.Timestamp) { c.oldest.Stor
 // It costs as much as Tick, and blocks for a moment after a failover.
 func (c *Client) Horizon(ctx context.Context) (timestamp.Timestamp, error) {
 	for {
-		ticket := c.Ask()
-		if _, err := ticket.Wait(ctx); err != nil {
-			return timestamp.Timestamp{}, err
+		answer, err := c.await(ctx, false)
+		if err != nil || answer.Horizon != 0 {
+			return timestamp.Timestamp{Tick: answer.Horizon}, err
 		}
-		if ticket.horizon != 0 {
-			return timestamp.Timestamp{Tick: ticket.horizon}, nil
-		}
-		time.Sleep(beat)
+		time.Sleep(reportPeriod)
 	}
 }
 
-// Run finds the holder after a failover, reports and refreshes until ctx ends, and returns nil.
+// Run reports and refreshes until ctx ends, and returns nil.
 func (c *Client) Run(ctx context.Context) error {
-	ticker := time.NewTicker(beat)
+	defer c.use()()
+	ticker := time.NewTicker(reportPeriod)
 	defer ticker.Stop()
-	var earlier uint64 // Last, a beat ago
-	var pending *Ticket
-	for beats := 0; ctx.Err() == nil; beats++ {
+	var earlier, asked uint64 // Last a period ago, and the last beat that this loop has asked for
+	for periods := 0; ctx.Err() == nil; periods++ {
 		var floor uint64
 		if oldest := c.oldest.Load(); oldest != nil {
 			floor = max(earlier, 1)
@@ -152,17 +187,12 @@ func (c *Client) Run(ctx context.Context) error {
 		earlier = c.last.Load()
 
 		c.mu.Lock()
-		c.ask.oldest = floor
-		if c.sent != nil && c.sent == pending {
+		if c.report = floor; c.asker.Confirmed() < asked {
 			c.silent.Add(1)
-			c.askAll()
 		}
-		c.mu.Unlock()
-		if floor != 0 || beats%refreshBeats == 0 {
-			c.Ask()
+		if floor != 0 || periods%refreshPeriods == 0 {
+			asked = c.want(false)
 		}
-		c.mu.Lock()
-		pending = c.sent
 		c.mu.Unlock()
 		select {
 		case <-ticker.C:
@@ -172,164 +202,106 @@ func (c *Client) Run(ctx context.Context) error {
 	return nil
 }
 
-// Follow is Run for a client that does not report and seldom asks. It wakes a fifth
-// as often, and so may take a second to find a new holder. Several calls may run at once.
+// Follow is Run for a client that does not report and seldom asks. It wakes a fifth as often. Several calls may run at once.
 func (c *Client) Follow(ctx context.Context) {
-	c.mu.Lock()
-	c.following++
-	c.mu.Unlock()
+	defer c.use()()
 	for ctx.Err() == nil {
-		ticket := c.Ask()
+		c.AskBeat()
 		select {
 		case <-alarm.Pulse():
 		case <-ctx.Done():
-			continue
 		}
+	}
+}
+
+// use keeps the client's streams and timer going until done is called.
+func (c *Client) use() (done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.users++
+	return func() {
 		c.mu.Lock()
-		if c.sent == ticket || c.waiting == ticket {
-			c.askAll()
+		defer c.mu.Unlock()
+		if c.users--; c.users == 0 {
+			c.hangUp()
 		}
-		c.mu.Unlock()
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.following--; c.following == 0 {
-		c.keepOnly(nil)
 	}
 }
 
-// next returns the ticket of the next ask. It and the methods below need c.mu.
-func (c *Client) next() *Ticket {
-	if c.waiting == nil {
-		c.waiting = &Ticket{done: make(chan struct{})}
-	}
-	ticket := c.waiting
-	if c.sent == nil {
-		c.sendWaiting()
-	}
-	return ticket
+// want and the methods below need c.mu, unless they take it.
+func (c *Client) want(starts bool) uint64 {
+	serial := c.asker.Want(starts)
+	c.poll()
+	return serial
 }
 
-func (c *Client) sendWaiting() {
-	c.sent, c.waiting = c.waiting, nil
-	c.ask.round++
-	if c.holder != nil {
-		c.holder.stream.Send(&c.ask)
+func (c *Client) ticket(starts bool) *ticket {
+	serial := c.want(starts)
+	if n := len(c.tickets); n == 0 || c.tickets[n-1].serial != serial {
+		c.tickets = append(c.tickets, &ticket{serial: serial})
+	}
+	return c.tickets[len(c.tickets)-1]
+}
+
+func (c *Client) poll() {
+	now, gap := time.Since(c.born), time.Duration(c.gap.Load())
+	m := c.asker.Poll(now, gap)
+	if m.Question.Serial != 0 {
+		c.question = m.Question
+		c.question.Oldest = c.report
+		c.ask(m.Everyone)
+	}
+	if w := c.watcher.Load(); m.Late != 0 && w != nil {
+		go (*w).Late(m.Late)
+	}
+	// A timer that rings too early costs less than setting it for every beat.
+	at, due := c.asker.Deadline(gap)
+	if !due || c.users == 0 || c.ringsAt != 0 && c.ringsAt <= at {
+		return
+	}
+	if c.ringsAt = at; c.timer == nil {
+		c.timer = time.AfterFunc(at-now, c.ring)
 	} else {
-		c.askAll()
+		c.timer.Reset(at - now)
 	}
 }
 
-// learn forgets no address: one that was replaced only costs a dial at each failover.
-func (c *Client) learn(addrs []string) {
-	for _, addr := range addrs {
-		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.addr == addr }) {
-			c.nodes = append(c.nodes, &node{client: c, addr: addr})
-		}
-	}
+func (c *Client) ring() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ringsAt = 0
+	c.poll()
 }
 
-func (c *Client) askAll() {
-	if c.metas != nil {
-		c.learn(c.metas())
+// hear takes an answer. It gives up c.mu, since those whom it tells take locks of their own, under which they may ask again.
+func (c *Client) hear(answer *beat.Answer) {
+	if !c.asker.Hear(time.Since(c.born), answer) {
+		c.mu.Unlock()
+		return
 	}
-	for _, n := range c.nodes {
-		if n.stream != nil {
-			n.stream.Send(&c.ask)
-		} else if !n.dialing {
-			n.dialing = true
-			go n.dial()
-		}
+	serial, latest := c.asker.Confirmed(), *c.asker.Latest()
+	var room [4]*ticket
+	filled := room[:0]
+	for len(filled) < len(c.tickets) && c.tickets[len(filled)].serial <= serial {
+		filled = append(filled, c.tickets[len(filled)])
 	}
-}
-
-// keepOnly closes the streams to all but holder, since an open stream costs pings.
-func (c *Client) keepOnly(holder *node) {
-	c.holder = holder
-	for _, n := range c.nodes {
-		if n != holder && n.stream != nil {
-			n.stream.Close()
-			n.stream = nil
-		}
-	}
-}
-
-// answered returns the ticket that a has filled, or nil.
-func (c *Client) answered(from *node, a *answer) *Ticket {
-	ticket := c.sent
-	if ticket == nil || a.round != c.ask.round || from.stream == nil || a.tick <= c.last.Load() {
-		return nil
-	}
-	c.keepOnly(from)
-	c.last.Store(a.tick)
+	c.tickets = append(c.tickets[:0], c.tickets[len(filled):]...)
 	c.silent.Store(0)
-	ticket.tick, ticket.horizon = a.tick, a.horizon
-	close(ticket.done)
-	if c.sent = nil; c.waiting != nil {
-		c.sendWaiting()
-	}
-	return ticket
-}
-
-// node is one meta node as a client sees it. The client's lock guards it.
-type node struct {
-	client  *Client
-	addr    string
-	dialing bool
-	stream  *link.Stream
-}
-
-func (n *node) dial() {
-	c := n.client
-	conn, err := c.dialer.Conn(context.Background(), n.addr) // the handshake has its own limit
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if n.dialing = false; err != nil || c.sent == nil {
-		return
-	}
-	h := &answers{node: n}
-	if h.stream, err = conn.Open(h); err == nil {
-		n.stream = h.stream
-		n.stream.Send(&c.ask)
-	}
-}
-
-// answers handles one stream, which may have been replaced since.
-type answers struct {
-	*node
-	stream *link.Stream
-}
-
-func (h *answers) Receive(kind link.Kind, payload []byte) {
-	c := h.client
-	var a answer
-	var filled *Ticket
-	c.mu.Lock()
-	if kind == kindAnswer && a.decode(payload) {
-		filled = c.answered(h.node, &a)
-	} else if kind == kindNodes {
-		c.learn(strings.Split(string(payload), ","))
-	}
+	c.poll()
 	c.mu.Unlock()
-	if filled == nil {
-		return
-	}
-	// Listeners take locks of their own, under which they may ask again.
-	for _, w := range filled.waiters {
-		w.listener.Ticked(w.serial, timestamp.Timestamp{Tick: filled.tick})
-	}
-}
 
-func (h *answers) Closed(error) {
-	c := h.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if h.node.stream != h.stream {
-		return
+	if w := c.watcher.Load(); w != nil {
+		(*w).Beaten(serial, latest.Beat)
 	}
-	if h.node.stream = nil; c.holder == h.node {
-		if c.holder = nil; c.sent != nil {
-			c.askAll()
+	for last := c.last.Load(); last < latest.Beat.Tick && !c.last.CompareAndSwap(last, latest.Beat.Tick); {
+		last = c.last.Load()
+	}
+	for _, t := range filled {
+		if t.answer = latest; t.done != nil {
+			close(t.done)
+		}
+		for _, w := range t.waiters {
+			w.listener.Ticked(w.serial, timestamp.Timestamp{Tick: latest.Beat.Tick})
 		}
 	}
 }

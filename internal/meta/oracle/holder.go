@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/confirm"
+	"github.com/sluicedb/sluice/internal/meta/oracle/beat"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
 
@@ -50,22 +50,22 @@ func (s *Server) answerLease(_ context.Context, r leaseRequest) (leaseReply, err
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.Release {
-		s.grantor.release(r.Epoch, alarm.Now())
+		s.post.Grantor.Release(r.Epoch, alarm.Now())
 	}
 	if r.Epoch == 0 || r.Release {
-		return leaseReply{Yes: s.grantor.vacant(alarm.Now())}, nil
+		return leaseReply{Yes: s.post.Grantor.Vacant(alarm.Now())}, nil
 	}
-	yes := s.grantor.grant(r.Epoch, alarm.Now())
-	return leaseReply{yes, s.grantor.promised}, nil
+	yes := s.post.Grantor.Grant(r.Epoch, alarm.Now())
+	return leaseReply{yes, s.post.Grantor.Promised()}, nil
 }
 
 // Run takes the oracle's post whenever it is vacant, until ctx ends, and returns nil.
 func (s *Server) Run(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		s.mu.Lock()
-		g := s.grantor
+		g := s.post.Grantor
 		s.mu.Unlock()
-		if g.informed && !g.vacant(alarm.Now()) {
+		if g.Occupied(alarm.Now()) {
 			continue
 		}
 		if t := s.claim(ctx); t != nil {
@@ -77,7 +77,7 @@ func (s *Server) Run(ctx context.Context) error {
 			}()
 			s.hold(holding, t)
 			resign()
-			s.release(context.WithoutCancel(ctx), t.epoch)
+			s.release(context.WithoutCancel(ctx), t.Epoch())
 			if <-far {
 				time.Sleep(asideTime)
 			}
@@ -88,7 +88,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 // claim takes the next epoch if a majority has not heard from the holder. One
 // node's opinion is not enough: it may itself have been starved or cut off.
-func (s *Server) claim(ctx context.Context) *tenure {
+func (s *Server) claim(ctx context.Context) *beat.Tenure {
 	stored, err := s.store.Get(ctx, key)
 	if err != nil {
 		return nil
@@ -99,20 +99,20 @@ func (s *Server) claim(ctx context.Context) *tenure {
 		return nil
 	}
 	s.mu.Lock()
-	s.grantor.learn(old.Epoch, alarm.Now())
-	vacant := s.grantor.vacant(alarm.Now())
+	s.post.Grantor.Learn(old.Epoch, alarm.Now())
+	vacant := s.post.Grantor.Vacant(alarm.Now())
 	s.mu.Unlock()
 	if !vacant || !s.majorityVacant(ctx) {
 		return nil
 	}
-	next := record{old.Epoch + 1, old.Ceiling + uint64(reserve.Microseconds()), rand.Text()}
+	next := record{old.Epoch + 1, old.Ceiling + uint64(beat.Reserve.Microseconds()), rand.Text()}
 	if stored, _, err = s.store.Swap(ctx, stored.With(next)); err != nil {
 		stored, _ = s.store.Get(ctx, key)
 	}
 	if current, _ := store.Decode[record](stored); current != next {
 		return nil
 	}
-	return newTenure(next.Epoch, old.Ceiling, next.Ceiling, alarm.Now())
+	return beat.NewTenure(next.Epoch, old.Ceiling, next.Ceiling, alarm.Now())
 }
 
 func (s *Server) majorityVacant(ctx context.Context) bool {
@@ -145,14 +145,14 @@ func (s *Server) askLease(ctx context.Context, node string, request leaseRequest
 }
 
 // hold renews the lease until the tenure is over. Renewals touch no disk, so a slow one cannot depose the holder.
-func (s *Server) hold(ctx context.Context, t *tenure) {
+func (s *Server) hold(ctx context.Context, t *beat.Tenure) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	s.setTenure(t, s.startRounds(ctx, t.epoch))
-	defer s.setTenure(nil, nil)
+	s.setTenure(t)
+	defer s.setTenure(nil)
 	epochsTotal.Inc()
-	slog.Info("this node is the oracle", "epoch", t.epoch)
-	defer slog.Info("this node is no longer the oracle", "epoch", t.epoch)
+	slog.Info("this node is the oracle", "epoch", t.Epoch())
+	defer slog.Info("this node is no longer the oracle", "epoch", t.Epoch())
 
 	go s.raiseCeiling(ctx, t, resign)
 	for pause := time.Duration(0); ; pause = renewInterval {
@@ -161,7 +161,7 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 		}
 		s.mu.Lock()
 		asked := alarm.Now()
-		spent := t.spent(asked)
+		spent := t.Spent(asked)
 		s.mu.Unlock()
 		nodes := s.nodes()
 		if spent || !slices.Contains(nodes, s.addr) {
@@ -169,13 +169,13 @@ func (s *Server) hold(ctx context.Context, t *tenure) {
 		}
 		for _, node := range nodes {
 			go func() {
-				reply := s.askLease(ctx, node, leaseRequest{Epoch: t.epoch}, leaseUse)
+				reply := s.askLease(ctx, node, leaseRequest{Epoch: t.Epoch()}, beat.LeaseUse)
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				if reply.Yes {
-					t.granted(node, asked, nodes)
+					t.Granted(node, asked, nodes)
 					s.serveParked()
-				} else if reply.Promised > t.epoch {
+				} else if reply.Promised > t.Epoch() {
 					resign()
 				}
 			}()
@@ -192,50 +192,20 @@ func (s *Server) release(ctx context.Context, epoch uint64) {
 	releasing.Wait()
 }
 
-func (s *Server) setTenure(t *tenure, rounds *confirm.Asker) {
+func (s *Server) setTenure(t *beat.Tenure) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tenure, s.rounds, s.settled = t, rounds, 0; t == nil {
-		return
-	}
-	for a := range s.parked {
-		a.round = rounds.Ask()
-	}
+	s.post.Tenure, s.settled = t, 0
 }
 
-// startRounds lets the holder of an epoch have the other nodes confirm it, until ctx ends.
-func (s *Server) startRounds(ctx context.Context, epoch uint64) *confirm.Asker {
-	claim := appendWords(nil, epoch)
-	rounds := confirm.Start(ctx, confirm.Config{
-		Dialer: s.dialer,
-		Peers: func() []string {
-			return slices.DeleteFunc(slices.Clone(s.nodes()), func(node string) bool { return node == s.addr })
-		},
-		Claim: func() []byte { return claim },
-	})
-	rounds.OnConfirmed(func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.serveParked()
-	})
-	return rounds
-}
-
-func (s *Server) upholds(claim []byte) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var epoch uint64
-	return decodeWords(claim, &epoch) && s.grantor.upholds(epoch)
-}
-
-func (s *Server) raiseCeiling(ctx context.Context, t *tenure, resign func()) {
+func (s *Server) raiseCeiling(ctx context.Context, t *beat.Tenure, resign func()) {
 	for pause := raiseInterval; ctx.Err() == nil; {
 		time.Sleep(pause)
 		s.mu.Lock()
-		ceiling := t.reading(alarm.Now()) + uint64(reserve.Microseconds())
+		ceiling := t.Reading(alarm.Now()) + uint64(beat.Reserve.Microseconds())
 		s.mu.Unlock()
 		_, err := store.Update(ctx, s.store, key, func(r *record, _ int64) (bool, error) {
-			if r.Epoch != t.epoch {
+			if r.Epoch != t.Epoch() {
 				return false, errDeposed
 			}
 			r.Ceiling = max(r.Ceiling, ceiling)
@@ -246,7 +216,8 @@ func (s *Server) raiseCeiling(ctx context.Context, t *tenure, resign func()) {
 			resign()
 		case err == nil:
 			s.mu.Lock()
-			t.ceiling, pause = ceiling, raiseInterval
+			t.Raise(ceiling)
+			pause = raiseInterval
 			s.mu.Unlock()
 		}
 	}

@@ -1,6 +1,9 @@
+// Package oracle hands out ticks: microseconds of the cluster's running time. Wall clocks play no part.
+// It is the I/O around package beat, on a meta node and on those who ask.
 package oracle
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -8,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/meta/oracle/beat"
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
 
@@ -17,9 +20,11 @@ const (
 	// reportLife is how long a gateway's report holds back the horizon.
 	reportLife = 3 * time.Second
 	// reportWait is how long a new holder gives the gateways to report.
-	reportWait = 5 * beat
+	reportWait = 5 * reportPeriod
 	// horizonAge is how often the horizon is worked out again.
-	horizonAge = beat / 4
+	horizonAge = reportPeriod / 4
+	// gapPerGateway keeps all gateways together to 50,000 beats a second, which take the holder about one core.
+	gapPerGateway = 20 * time.Microsecond
 )
 
 var (
@@ -34,10 +39,9 @@ type Server struct {
 	store  store.Store
 	dialer *link.Dialer
 
-	mu        sync.Mutex
-	grantor   grantor
-	tenure    *tenure        // nil unless this node is the holder
-	rounds    *confirm.Asker // the tenure's
+	mu   sync.Mutex
+	post beat.Post
+	// parked have had no tick for their last question.
 	parked    map[*asker]struct{}
 	reporters map[*asker]struct{}
 	settled   time.Duration // when the reports are complete; zero before the tenure's first tick
@@ -49,14 +53,10 @@ type Server struct {
 // and calls to mux. nodes returns the addresses of all meta nodes.
 func NewServer(addr string, nodes func() []string, records store.Store, dialer *link.Dialer, mux *link.Mux) *Server {
 	s := &Server{
-		addr: addr, nodes: nodes, store: records, dialer: dialer, grantor: newGrantor(alarm.Now()),
+		addr: addr, nodes: nodes, store: records, dialer: dialer, post: beat.Post{Name: addr, Grantor: beat.NewGrantor(alarm.Now())},
 		parked: map[*asker]struct{}{}, reporters: map[*asker]struct{}{},
 	}
-	mux.Handle(kindAsk, func(stream *link.Stream) link.Handler {
-		stream.Send(nodeList(nodes()))
-		return &asker{server: s, stream: stream}
-	})
-	confirm.Answer(mux, s.upholds)
+	mux.Handle(beat.KindQuestion, func(stream *link.Stream) link.Handler { return &asker{server: s, stream: stream} })
 	link.HandleCall(mux, callLease, s.answerLease)
 	link.HandleCall(mux, callAdvance, s.advance)
 	link.HandleCall(mux, callPace, s.answerPace)
@@ -67,73 +67,59 @@ func NewServer(addr string, nodes func() []string, records store.Store, dialer *
 func (s *Server) Holds() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tenure != nil && alarm.Now() < s.tenure.until
+	return s.post.Tenure != nil && s.post.Tenure.Leased(alarm.Now())
 }
 
 // asker is one client's stream. The server's lock guards it.
 type asker struct {
-	server *Server
-	stream *link.Stream
-	ask    ask
-	heard  time.Duration
-	// round is the first that the tenure began after the ask came.
-	round  confirm.Round
-	answer answer
+	server   *Server
+	stream   *link.Stream
+	question beat.Question
+	heard    time.Duration
+	answer   beat.Answer
 }
 
 func (a *asker) Receive(kind link.Kind, payload []byte) {
-	if a.park(kind, payload) {
-		// The holder may be a node that has joined since the stream opened.
-		a.stream.Send(nodeList(a.server.nodes()))
-	}
-}
-
-// park answers an ask, or else keeps it for when this node can. It reports true if another node may be the one to ask.
-func (a *asker) park(kind link.Kind, payload []byte) bool {
 	s := a.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if kind != kindAsk || !a.ask.decode(payload) {
+	if kind != beat.KindQuestion || !a.question.Decode(payload) {
 		a.stream.Close()
-		return false
+		return
 	}
-	if a.heard = alarm.Now(); a.ask.oldest != 0 {
+	if a.heard = alarm.Now(); a.question.Oldest != 0 {
 		s.reporters[a] = struct{}{}
 	}
-	if s.tenure != nil {
-		a.round = s.rounds.Ask()
+	if s.answer(a, a.heard) {
+		delete(s.parked, a)
+	} else {
+		s.parked[a] = struct{}{}
 	}
-	if s.serve(a, a.heard) {
-		return false
-	}
-	s.parked[a] = struct{}{}
-	return s.tenure == nil || a.heard >= s.tenure.until
+	a.stream.Send(&a.answer)
 }
 
 // Closed keeps the report, since the gateway may only be reconnecting.
 func (a *asker) Closed(error) {
-	a.server.mu.Lock()
-	defer a.server.mu.Unlock()
-	delete(a.server.parked, a)
+	s := a.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.parked, a)
+	s.forgetReports(alarm.Now())
 }
 
-// serve and the methods below need s.mu.
-func (s *Server) serve(a *asker, now time.Duration) bool {
-	if s.tenure == nil || a.round > s.rounds.Confirmed() || !s.grantor.upholds(s.tenure.epoch) {
-		return false
-	}
-	tick, ok := s.tenure.tick(now)
-	if !ok {
+// answer fills in a's answer, and reports whether that has a tick. It and the methods below need s.mu.
+func (s *Server) answer(a *asker, now time.Duration) bool {
+	a.answer = s.post.Answer(a.question, now, strings.Join(s.nodes(), ","))
+	if a.answer.Epoch == 0 {
 		return false
 	}
 	if s.settled == 0 {
 		s.settled, s.horizon = now+reportWait, 0
 	}
 	if now >= s.settled && now >= s.horizonAt+horizonAge {
-		s.horizon, s.horizonAt = s.oldestReport(tick, now), now
+		s.horizon, s.horizonAt = s.oldestReport(a.answer.Beat.Tick, now), now
 	}
-	a.answer = answer{round: a.ask.round, tick: tick, horizon: s.horizon}
-	a.stream.Send(&a.answer)
+	a.answer.Horizon, a.answer.Gap = s.horizon, time.Duration(len(s.reporters))*gapPerGateway
 	ticksTotal.Inc()
 	return true
 }
@@ -141,21 +127,28 @@ func (s *Server) serve(a *asker, now time.Duration) bool {
 func (s *Server) serveParked() {
 	now := alarm.Now()
 	for a := range s.parked {
-		if s.serve(a, now) {
-			delete(s.parked, a)
+		if !s.answer(a, now) {
+			return
+		}
+		a.stream.Send(&a.answer)
+		delete(s.parked, a)
+	}
+}
+
+func (s *Server) forgetReports(now time.Duration) {
+	for a := range s.reporters {
+		if now > a.heard+reportLife || a.question.Oldest == 0 {
+			delete(s.reporters, a)
 		}
 	}
 }
 
-// oldestReport stays a beat behind tick, for a gateway that has yet to make its first report.
+// oldestReport stays a period behind tick, for a gateway that has yet to make its first report.
 func (s *Server) oldestReport(tick uint64, now time.Duration) uint64 {
-	oldest := tick - min(tick-1, uint64(beat.Microseconds()))
+	s.forgetReports(now)
+	oldest := tick - min(tick-1, uint64(reportPeriod.Microseconds()))
 	for a := range s.reporters {
-		if now > a.heard+reportLife || a.ask.oldest == 0 {
-			delete(s.reporters, a)
-		} else {
-			oldest = min(oldest, a.ask.oldest)
-		}
+		oldest = min(oldest, a.question.Oldest)
 	}
 	return oldest
 }

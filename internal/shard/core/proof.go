@@ -10,13 +10,32 @@ import (
 
 // A deposed primary whose clock has stopped believes in its lease, and still hears timestamps: in Requests, Decisions,
 // Resolves and Resolutions. It knows nothing of its successor's commits, so it must not tell of the state at any of those.
-// A message therefore waits for a round that began after its Request came, and that covers both its snapshot and
-// each commit that it may show. Done.Clock, Floor and Commit say nothing of the state. See journal/proof-of-a-term.md.
+// A message therefore waits for a round that covers its Request's timestamps, its snapshot and each commit that it may
+// show. Beats let an old round do that, until a term starts somewhere. Done.Clock, Floor and Commit say nothing of the state.
+// See journal/proof-of-a-term.md and journal/beat.md.
 
-// proveRequest asks for the round that shows the term to have lasted until b's Request came. It covers the Request's own timestamps.
+// proveRequest finds the round that covers the Request's own timestamps. Unless the gateway awaits a
+// beat, that must be a new one, to show that the term has lasted until the Request came.
 func (c *Core) proveRequest(b *Branch) {
-	view := &b.Request.View
-	b.round = c.coverage.Next(max(c.Ledger.Clock().Tick, view.At.Tick, view.Floor.Tick))
+	r := b.Request
+	c.coverage.Hear(r.Beat)
+	heard := max(c.Ledger.Clock().Tick, r.View.At.Tick, r.View.Floor.Tick, r.Beat.Tick)
+	if r.AwaitsBeat {
+		b.round = c.coverage.For(heard)
+	} else {
+		b.round = c.coverage.Next(heard)
+	}
+}
+
+// tellProof says in b's answer what its gateway has yet to prove. No standby acknowledges a commit or a vote after its promise of a later term.
+func (c *Core) tellProof(b *Branch, proved bool) {
+	done := &b.Done
+	done.Beat, done.Stands = c.coverage.Latest(), !proved || b.entry != nil && b.failure == nil
+	if proved {
+		b.date(done)
+	} else {
+		b.dateUnproved(done)
+	}
 }
 
 // proveClock comes before statements run, so that a round which their answer may need runs beside them.

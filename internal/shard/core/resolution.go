@@ -79,6 +79,7 @@ func (c *Core) answered(b *Branch, r *shardwire.Resolution) {
 }
 
 func (c *Core) decided(b *Branch, d shardwire.Decision) {
+	c.coverage.Hear(d.Beat)
 	switch {
 	case b.entry != nil && d.Committed:
 		c.learn(b, shardwire.Resolution{Fate: shardwire.Committed, At: d.At}, timestamp.Timestamp{})

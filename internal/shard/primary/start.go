@@ -135,7 +135,7 @@ func (t *term) startCore() error {
 		return err
 	}
 	// A fresh tick lies above every timestamp that an earlier primary answered with.
-	start, err := t.config.Oracle.Tick(t.ctx)
+	start, err := t.config.Oracle.Start(t.ctx)
 	if err != nil {
 		return err
 	}

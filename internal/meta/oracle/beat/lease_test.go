@@ -1,6 +1,7 @@
-package oracle
+package beat
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,16 +15,20 @@ type simulation struct {
 	random  *rand.Rand
 	now     time.Duration
 	nodes   [3]simNode
-	stored  record
+	stored  simRecord
 	delayed []func()
+	// stopped is a node whose clock stands, and that hears of no later epoch.
+	stopped *simNode
 }
+
+type simRecord struct{ Epoch, Ceiling uint64 }
 
 type simNode struct {
 	speed   float64
 	boot    time.Duration
 	life    int
-	grantor grantor
-	tenure  *tenure
+	grantor Grantor
+	tenure  *Tenure
 }
 
 var simNames = []string{"a", "b", "c"}
@@ -36,7 +41,7 @@ func (s *simulation) later(f func()) { s.delayed = append(s.delayed, f) }
 
 func (s *simulation) restart(n *simNode) {
 	*n = simNode{speed: 0.96 + 0.08*s.random.Float64(), boot: time.Duration(s.random.Int64N(int64(time.Hour))), life: n.life + 1}
-	n.grantor = newGrantor(s.clock(n))
+	n.grantor = NewGrantor(s.clock(n))
 }
 
 // answerFromStore delivers the answer of a call that took effect now, unless the node has restarted by then.
@@ -52,17 +57,17 @@ func (s *simulation) answerFromStore(n *simNode, f func()) {
 
 func (s *simulation) claim(n *simNode) {
 	old := s.stored
-	s.stored = record{Epoch: old.Epoch + 1, Ceiling: old.Ceiling + uint64(reserve.Microseconds())}
+	s.stored = simRecord{Epoch: old.Epoch + 1, Ceiling: old.Ceiling + uint64(Reserve.Microseconds())}
 	next := s.stored
-	s.answerFromStore(n, func() { n.tenure = newTenure(next.Epoch, old.Ceiling, next.Ceiling, s.clock(n)) })
+	s.answerFromStore(n, func() { n.tenure = NewTenure(next.Epoch, old.Ceiling, next.Ceiling, s.clock(n)) })
 }
 
 func (s *simulation) renew(n *simNode) {
 	t, asked := n.tenure, s.clock(n)
 	for i := range s.nodes {
 		s.later(func() {
-			if peer := &s.nodes[i]; peer.grantor.grant(t.epoch, s.clock(peer)) {
-				s.later(func() { t.granted(simNames[i], asked, simNames) })
+			if peer := &s.nodes[i]; peer != s.stopped && peer.grantor.Grant(t.epoch, s.clock(peer)) {
+				s.later(func() { t.Granted(simNames[i], asked, simNames) })
 			}
 		})
 	}
@@ -70,7 +75,7 @@ func (s *simulation) renew(n *simNode) {
 
 func (s *simulation) raise(n *simNode) {
 	if t := n.tenure; t.epoch == s.stored.Epoch {
-		ceiling := t.reading(s.clock(n)) + uint64(reserve.Microseconds())
+		ceiling := t.Reading(s.clock(n)) + uint64(Reserve.Microseconds())
 		s.stored.Ceiling = max(s.stored.Ceiling, ceiling)
 		s.answerFromStore(n, func() { t.ceiling = ceiling })
 	}
@@ -80,23 +85,23 @@ func (s *simulation) release(n *simNode) {
 	epoch := n.tenure.epoch
 	n.tenure = nil
 	for i := range s.nodes {
-		s.later(func() { s.nodes[i].grantor.release(epoch, s.clock(&s.nodes[i])) })
+		s.later(func() { s.nodes[i].grantor.Release(epoch, s.clock(&s.nodes[i])) })
 	}
 }
 
 func (s *simulation) step() {
 	s.now += time.Duration(s.random.Int64N(int64(6 * time.Millisecond)))
 	if s.random.IntN(2000) == 0 {
-		s.now += 2 * reserve
+		s.now += 2 * Reserve
 	}
 	switch n, roll := &s.nodes[s.random.IntN(3)], s.random.IntN(1000); {
 	case roll < 3:
 		s.restart(n)
 	case roll < 6:
 		s.claim(n)
-	case roll < 16:
+	case roll < 16 && n != s.stopped:
 		epoch := s.stored.Epoch
-		s.answerFromStore(n, func() { n.grantor.learn(epoch, s.clock(n)) })
+		s.answerFromStore(n, func() { n.grantor.Learn(epoch, s.clock(n)) })
 	case roll < 20 && n.tenure != nil:
 		s.raise(n)
 	case roll < 22 && n.tenure != nil:
@@ -130,10 +135,11 @@ func TestTicksNeverGoBack(t *testing.T) {
 				if n.tenure == nil {
 					continue
 				}
-				tick, ok := n.tenure.tick(s.clock(n))
+				beat, ok := n.tenure.beat(s.clock(n), false)
 				if !ok {
 					continue
 				}
+				tick := beat.Tick
 				if tick <= highest {
 					t.Fatalf("seed %d: epoch %d gave tick %d after epoch %d gave %d", seed, n.tenure.epoch, tick, epoch, highest)
 				}
@@ -149,49 +155,46 @@ func TestTicksNeverGoBack(t *testing.T) {
 	}
 }
 
-// ask has a holder answer, after another node has upheld its epoch or on its lease alone.
-func (s *simulation) ask(n *simNode, confirms bool, answer func(uint64)) {
-	t := n.tenure
-	serve := func() {
-		if n.tenure != t || confirms && !n.grantor.upholds(t.epoch) {
-			return
-		}
-		if tick, ok := t.tick(s.clock(n)); ok {
-			answer(tick)
-		}
-	}
-	if !confirms {
-		serve()
-	} else if peer := &s.nodes[s.random.IntN(3)]; peer != n {
+// ask runs one beat. Its questions and answers may each be lost, late or repeated.
+func (s *simulation) ask(members string, answer func(uint64)) {
+	var a Asker
+	a.Want(false)
+	q := a.Poll(s.now, 0).Question
+	for i := range s.nodes {
+		n := &s.nodes[i]
 		s.later(func() {
-			if peer.grantor.upholds(t.epoch) {
-				s.later(serve)
-			}
+			post := Post{Name: simNames[i], Grantor: n.grantor, Tenure: n.tenure}
+			reply := post.Answer(q, s.clock(n), cmp.Or(members, post.Name))
+			s.later(func() {
+				if a.Hear(s.now, &reply) {
+					answer(a.Latest().Beat.Tick)
+				}
+			})
 		})
 	}
 }
 
 func TestTicksNeverGoBackThoughClocksStop(t *testing.T) {
-	for _, confirms := range []bool{true, false} {
+	// A holder that lists only itself answers on its lease alone.
+	for members, confirms := range map[string]bool{"a,b,c": true, "": false} {
 		ticks, stale := 0, 0
-		for seed := range uint64(1000) {
+		for seed := range uint64(3000) {
 			s := simulation{random: rand.New(rand.NewPCG(seed, 0))}
 			for i := range s.nodes {
 				s.restart(&s.nodes[i])
 			}
 			var highest uint64
-			var stopped *simNode
 			for range 5000 {
 				before := s.now
-				if s.step(); stopped != nil {
-					stopped.boot -= time.Duration(float64(s.now-before) * stopped.speed)
+				if s.step(); s.stopped != nil {
+					s.stopped.boot -= time.Duration(float64(s.now-before) * s.stopped.speed)
 				}
 				n := &s.nodes[s.random.IntN(3)]
-				if s.random.IntN(500) == 0 {
-					stopped = n
+				if s.random.IntN(1000) == 0 {
+					s.stopped = n
 				}
-				if floor := highest; n.tenure != nil && s.random.IntN(20) == 0 {
-					s.ask(n, confirms, func(tick uint64) {
+				if floor := highest; n.tenure != nil && s.random.IntN(40) == 0 {
+					s.ask(members, func(tick uint64) {
 						if ticks, highest = ticks+1, max(highest, tick); tick <= floor {
 							stale++
 						}
@@ -206,13 +209,16 @@ func TestTicksNeverGoBackThoughClocksStop(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&ask{1, 2}).Append(nil))
-	f.Add((&answer{1, 2, 3}).Append(nil))
+	f.Add((&Question{Serial: 1, Starts: true, Oldest: 2}).Append(nil))
+	f.Add((&Answer{Serial: 1, Node: "a", Members: "a,b,c", Informed: true, Epoch: 3}).Append(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var q ask
-		var a answer
-		if q.decode(payload) && !slices.Equal(q.Append(nil), payload) || a.decode(payload) && !slices.Equal(a.Append(nil), payload) {
-			t.Errorf("%x does not survive decoding", payload)
+		var q, sameQuestion Question
+		if q.Decode(payload) && (!sameQuestion.Decode(q.Append(nil)) || sameQuestion != q) {
+			t.Errorf("%x does not survive as a question", payload)
+		}
+		var a, sameAnswer Answer
+		if a.Decode(payload) && (!sameAnswer.Decode(a.Append(nil)) || sameAnswer != a) {
+			t.Errorf("%x does not survive as an answer", payload)
 		}
 	})
 }
