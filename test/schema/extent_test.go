@@ -63,3 +63,16 @@ func TestAReplacedFunctionConcernsOnlyStatementsThatRunCode(t *testing.T) {
 	s.Run("CREATE FUNCTION checked(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END'; ALTER TABLE moving ADD CHECK (checked(k))")
 	testcluster.WantError(t, s.moveRowsAround("CREATE OR REPLACE FUNCTION checked(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > -1; END'"), "40001")
 }
+
+func TestNewPartitionsAndTypesConcernOnlyTheirOwnTables(t *testing.T) {
+	s := withRowsToMove(t)
+	s.RunEach("CREATE TABLE monthly (k int, month int) PARTITION BY LIST (month)", "SELECT create_distributed_table('monthly', 'k')")
+	testcluster.Check(t, s.moveRowsAround("CREATE TABLE monthly_1 PARTITION OF monthly FOR VALUES IN (1) PARTITION BY HASH (k)",
+		"CREATE TABLE monthly_1a PARTITION OF monthly_1 FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+		"CREATE TYPE monthly_state AS ENUM ('open')", "CREATE TYPE monthly_pair AS (a int, b int)"))
+	s.Want("INSERT 0 9", "INSERT INTO monthly SELECT generate_series(1, 9), 1")
+	for _, hiding := range []string{"lower", "int4"} {
+		testcluster.WantError(t, s.moveRowsAround("CREATE TYPE "+hiding+" AS ENUM ()"), "40001")
+		s.Run("DROP TYPE %s.%s", schemaOf(t), hiding)
+	}
+}

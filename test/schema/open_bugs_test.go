@@ -17,7 +17,7 @@ func TestABlockWithTwoFaults(t *testing.T) {
 
 func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
 	s := withRowsToMove(t)
-	err := s.moveRowsAround("CREATE TYPE unrelated AS ENUM ()")
+	err := s.moveRowsAround("CREATE DOMAIN unrelated int")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
 

@@ -35,7 +35,7 @@ func standsApart(r *catalog.Relation) bool {
 	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned
 }
 
-// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or only a function, and calls no user's function.
+// mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or only a function or a new type, and calls no user's function.
 func (c *change) mayKeepToTables() bool {
 	drop := c.Tree.GetDropStmt()
 	if c.Tree.GetViewStmt().GetReplace() && c.relation(c.Tree.GetViewStmt().View) != nil {
@@ -43,7 +43,8 @@ func (c *change) mayKeepToTables() bool {
 	}
 	switch c.Tree.Node.(type) {
 	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt, *pg.Node_ViewStmt,
-		*pg.Node_CreateTrigStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateFunctionStmt:
+		*pg.Node_CreateTrigStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateFunctionStmt,
+		*pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt:
 	case *pg.Node_GrantStmt:
 		if grant := c.Tree.GetGrantStmt(); grant.Objtype != pg.ObjectType_OBJECT_TABLE || !grant.IsGrant && grant.Targtype != pg.GrantTargetType_ACL_TARGET_OBJECT {
 			return false
@@ -95,7 +96,7 @@ func (c *change) extent() (shardwire.Access, bool) {
 	var concerned []*catalog.Relation
 	mode := shardwire.Share
 	for _, l := range c.took {
-		locks, mode = locks.With(shardwire.Table(l.OID)), max(mode, lockModes[l.Mode])
+		locks, mode = locks.With(c.before.Roots(l.OID)), max(mode, lockModes[l.Mode])
 		concerned = append(concerned, c.before.RelationByOID(l.OID))
 	}
 	if named := c.relation(cmp.Or(c.Tree.GetAlterTableStmt().GetRelation(), c.Tree.GetRenameStmt().GetRelation())); named != nil {
@@ -110,7 +111,7 @@ func (c *change) extent() (shardwire.Access, bool) {
 			concerned = append(concerned, r)
 		}
 	}
-	if s := c.Tree.GetCreateFunctionStmt(); s != nil && !c.isUnusedFunction(s) {
+	if s := c.Tree.GetCreateFunctionStmt(); s != nil && !c.isUnusedFunction(s) || c.takesUsedTypeName() {
 		return shardwire.Access{}, false
 	}
 	for _, r := range c.after.Relations() {
@@ -129,12 +130,29 @@ func (c *change) extent() (shardwire.Access, bool) {
 		}
 	}
 	for _, r := range concerned {
-		if !standsApart(r) && !c.isUnusedView(r) || c.mayRunCode(r) {
+		if !standsApart(r) && !c.isUnusedView(r) && !c.keepsItsRoot(r) || c.mayRunCode(r) {
 			return shardwire.Access{}, false
 		}
-		writes.Add(shardwire.Table(r.OID))
+		writes.Add(c.after.Roots(r.OID))
 	}
 	return onTables(locks, mode, writes), true
+}
+
+// keepsItsRoot reports whether r is in a tree of partitions to which the statement only adds a new one. Shards know all those by their root.
+func (c *change) keepsItsRoot(r *catalog.Relation) bool {
+	parent := c.after.RelationByOID(r.Parent)
+	return c.Tree.GetCreateStmt().GetPartbound() != nil && (r.Partitioned || parent != nil && parent.Partitioned)
+}
+
+// takesUsedTypeName reports whether the statement makes a type that may hide another, or a function, on some search path.
+func (c *change) takesUsedTypeName() bool {
+	name := c.Tree.GetCompositeTypeStmt().GetTypevar().GetRelname()
+	if enum := c.Tree.GetCreateEnumStmt(); enum != nil {
+		_, name = tree.Name(enum.TypeName)
+	}
+	path := catalog.Path(append(c.before.SchemasWith(name), "pg_catalog"))
+	return name != "" && (c.before.Type(path, "", name) != nil || c.before.Functions(path, "", name) != nil ||
+		slices.ContainsFunc(c.before.Types(), func(t *catalog.Type) bool { return t.Name == name }))
 }
 
 func (c *change) dropsFunction() bool {
