@@ -91,3 +91,12 @@ func TestADumpHasOnlyTheUsersSchema(t *testing.T) {
 	tool(tool("", "pg_dump", s.cluster.DSNs()[0]), "psql", "-Xq", "-v", "ON_ERROR_STOP=1", target.DSNs()[0])
 	scene{target.Session(t, 0), target}.audit()
 }
+
+func TestARefusedPlacementNamesAllItsObstacles(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s.RunEach("CREATE TABLE odd (k int, a float8 UNIQUE, b int[] UNIQUE)")
+	_, err := s.Try("SELECT create_distributed_table('odd', 'k')")
+	if e := testcluster.WantError(t, err, "0A000"); !strings.Contains(e.Message, "odd_a_key") || !strings.Contains(e.Detail, "odd_b_key") {
+		t.Errorf("got %q and %q", e.Message, e.Detail)
+	}
+}

@@ -53,6 +53,18 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/primary/pipeline.go", "backend.QueueImport(", `func([]byte) error { backend.QueueOwn("SET LOCAL jit = off"); return nil }(`,
 	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
 }, {
+	"the notes of global keys are thrown away",
+	"internal/gateway/globalkey/check.go", "c.write(c.redeem(entries))", "c.write(entries[:0])",
+	threeShards, []history.Check{history.Keys},
+}, {
+	"a new child does not lock its parent",
+	"internal/gateway/globalkey/enforce.go", `const keyShare = " FOR KEY SHARE OF t"`, `const keyShare = ""`,
+	threeShards, []history.Check{history.Keys},
+}, {
+	"a lookup stays on the shard of the entry",
+	"internal/gateway/execute/lookup.go", "return r.env.Catalog.Ranges.Shard(l.entry.Owner)", "return l.find.Shard",
+	threeShards, []history.Check{history.Keys},
+}, {
 	"a lookup says aborted without a fence",
 	"internal/gateway/shards/outcome.go", "outcome, tally, err := c.poll(ctx, id, true)", "outcome, tally, err := Aborted, Tally{}, error(nil)",
 	twoShards, []history.Check{history.WrongLookup},

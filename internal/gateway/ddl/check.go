@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,6 +25,7 @@ func (c *change) check() error {
 	}
 	placed := slices.ContainsFunc(c.after.Relations(), c.newlySpread) || c.restoredPendingKey() != nil || c.restoresCode()
 	awaited, warned := c.makesAwaited(), map[string]bool{}
+	var stopping []catalog.Obstacle
 	for _, r := range c.after.Relations() {
 		old := c.before.RelationByOID(r.OID)
 		if err := errors.Join(c.checkPlacement(old, r), c.checkContents(old, r), c.checkDefaults(old, r)); err != nil {
@@ -36,13 +38,15 @@ func (c *change) check() error {
 			}
 			stops := !o.Passing || grew && !placed && r.Spread() && o.On&catalog.Insert != 0 && !hasObstacle(old, o)
 			if stops && (!awaited || old == nil) {
-				return sqlerr.Unsupported(o.Hint, "%s", o.Reason)
-			}
-			if grew && !warned[o.Reason] && !hasObstacle(old, o) {
+				stopping = append(stopping, o)
+			} else if grew && !warned[o.Reason] && !hasObstacle(old, o) {
 				warned[o.Reason] = true
 				c.notify("WARNING", "01000", o.Hint, "some writes will be refused while %s", o.Reason)
 			}
 		}
+	}
+	if stopping != nil {
+		return refusalFor(stopping)
 	}
 	if t := c.after.UnfitDomain; t != nil && c.before.UnfitDomain == nil {
 		return sqlerr.Unsupported("Let the check read reference tables only, and change nothing.", "the check of domain %s cannot run on every shard", t.Name)
@@ -51,6 +55,18 @@ func (c *change) check() error {
 		return nil
 	}
 	return checkImplicit(c.before, c.after)
+}
+
+// refusalFor names the first obstacle in its message, and the others in its detail.
+func refusalFor(obstacles []catalog.Obstacle) error {
+	e := sqlerr.Unsupported(obstacles[0].Hint, "%s", obstacles[0].Reason)
+	told := map[string]bool{obstacles[0].Reason: true}
+	for _, o := range obstacles {
+		if !told[o.Reason] {
+			told[o.Reason], e.Detail = true, strings.TrimPrefix(e.Detail+"\nAlso, "+o.Reason+". "+o.Hint, "\n")
+		}
+	}
+	return e
 }
 
 // makesAwaited reports whether the statement makes an empty table that code has been missing. That code could

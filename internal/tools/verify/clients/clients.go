@@ -78,14 +78,18 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	l.generations = max(int64((config.Duration+time.Minute)/generationLife), l.exportGenerations())
 	l.beats = make([][]history.Time, layout.Shards)
 	l.served = make([]atomic.Int64, layout.Shards)
-	// An earlier run's view would keep its table from being dropped.
-	if err := l.env.Exec(ctx, "DROP VIEW IF EXISTS verify_viewed"); err != nil {
+	// An earlier run's view and foreign key would keep their tables from being dropped.
+	if err := l.env.Exec(ctx, "DROP VIEW IF EXISTS verify_viewed", "DROP TABLE IF EXISTS verify_passes"); err != nil {
 		return nil, err
 	}
 	if err := l.dataset().Prepare(ctx, l.env); err != nil {
 		return nil, err
 	}
-	err = l.env.Exec(ctx, slices.Concat(storedCode, countingCode, sharedCode)...)
+	statements := slices.Concat(storedCode, countingCode, sharedCode)
+	if layout.System == drive.Sluice { // others have no keys across shards
+		statements = append(statements, keyConstraints...)
+	}
+	err = l.env.Exec(ctx, statements...)
 	l.began = time.Now()
 	return l, err
 }
@@ -148,6 +152,9 @@ func (l *Load) specialists() []func(*worker, context.Context) {
 		(*worker).stageHeldCommits, (*worker).stageRetries}
 	for range sellers {
 		jobs = append(jobs, (*worker).sell)
+	}
+	if l.env.Layout.System == drive.Sluice {
+		jobs = append(jobs, slices.Repeat([]func(*worker, context.Context){(*worker).contend}, joiners)...)
 	}
 	if l.BulkMB > 0 {
 		jobs = append(jobs, (*worker).loadBulk)

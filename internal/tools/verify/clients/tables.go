@@ -47,7 +47,7 @@ func (l *Load) dataset() *drive.Dataset {
 	}
 	sharedStalls := counters("verify_shared_stalls", "sales")
 	sharedStalls.Key = ""
-	return &drive.Dataset{Name: "verify", Tables: []drive.Table{
+	return &drive.Dataset{Name: "verify", Tables: append([]drive.Table{
 		cells("verify_cells", "id", 0, l.generations*l.width),
 		cells("verify_shared", "", firstShared, l.generations*sharedPerGeneration),
 		{Name: "verify_entries", Key: "id", Columns: "id bigint NOT NULL, writer bigint NOT NULL, padding text"},
@@ -65,7 +65,7 @@ func (l *Load) dataset() *drive.Dataset {
 		counters("verify_locked", "locks"),
 		counters("verify_beats", "beats"),
 		counters("verify_altered", "w0"),
-	}, Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
+	}, keyTables...), Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
 }
 
 var storedCode = []string{
@@ -140,8 +140,8 @@ func (l *Load) readFinal(ctx context.Context, env *drive.Env, h *history.History
 		return lists, err
 	}
 	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
-	entries, err2 := read(selectEntries, 0)
-	err := errors.Join(err1, err2)
+	entries, err2 := read(selectEntries+selectJoined, 0)
+	err := errors.Join(err1, err2, auditKeys(ctx, env, h))
 	for shard := 0; shard < env.Layout.Shards && err == nil; shard++ {
 		var lists map[int64][]int64
 		lists, err = read(fmt.Sprint("SELECT s.id, s.writers FROM verify_shared s, verify_cells c WHERE c.id = ", l.keyIn(env.Layout, shard)), l.generations*sharedPerGeneration)

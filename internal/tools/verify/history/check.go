@@ -29,6 +29,7 @@ const (
 	WrongLookup     Check = "lookup"
 	Locks           Check = "locks"
 	LockRule        Check = "lock-rule"
+	Keys            Check = "keys"
 	Sequence        Check = "sequence"
 	Notifications   Check = "notifications"
 	Dropped         Check = "connection"
@@ -57,6 +58,7 @@ var Promises = []struct {
 	{WrongLookup, "ids count up by one, and an outcome lookup is right and never changes"},
 	{Locks, "a transaction's locks are gone when its client hears of its end"},
 	{LockRule, "whoever takes a lock sees what its earlier holders committed"},
+	{Keys, "no snapshot has a duplicate or an orphan across shards, and a lookup by a key finds its row"},
 	{Sequence, "a value drawn after another was acknowledged is the larger, and none is committed twice"},
 	{Notifications, "a listener hears of each commit that notifies once, and in order"},
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
@@ -118,6 +120,7 @@ func (h *History) Check() Verdict {
 	c.checkCopies()
 	c.checkSchema()
 	c.checkSales()
+	c.checkKeys()
 	c.checkSequence()
 	c.checkListeners()
 	for _, generation := range slices.Sorted(maps.Keys(generations)) {
@@ -289,7 +292,7 @@ func (c *checker) checkEnding(t *Txn) {
 		}
 	}
 	switch t.Code {
-	case "":
+	case "", t.MayViolate:
 	case "53300":
 		if slices.ContainsFunc(t.Statements, func(s Statement) bool { return s.Rows > 0 }) {
 			c.broke(StrayError, t, "%v was refused after it had started", t)

@@ -35,6 +35,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		WrongLookup:     {guessesAborted, guessesCommitted, skipsAnID},
 		Locks:           {keepsLocks},
 		LockRule:        {missesLastHolder, countsUncommitted},
+		Keys:            {leavesOrphan},
 		Sequence:        {drawsAgain, drawsFromCache},
 		Notifications:   {dropsNotification, notifiesTwice, notifiesOutOfOrder, notifiesOfFailure},
 		Dropped:         {dropsClient, hangs},

@@ -77,6 +77,8 @@ type Txn struct {
 	Alters bool `json:"alters,omitempty"`
 	// Notifies says that it sends its number as a notification.
 	Notifies bool `json:"notifies,omitempty"`
+	// MayViolate is the SQLSTATE of a constraint that it may run into.
+	MayViolate string `json:"may_violate,omitempty"`
 	// Sale is set if it takes a stall's lock, counts that stall's tickets, and adds one.
 	Sale *Sale `json:"sale,omitempty"`
 
@@ -134,6 +136,8 @@ type Statement struct {
 	OneShard bool `json:"one_shard,omitempty"`
 	// Drawn is a value that it got from the sequence.
 	Drawn int64 `json:"drawn,omitempty"`
+	// Breaches is set if it counts the rows that break keys.
+	Breaches *int64 `json:"breaches,omitempty"`
 	// Marks are the transactions whose changes of the schema it shows as the latest, on any shard.
 	Marks []int64 `json:"marks,omitempty"`
 	// Large says that the rows that came are more than a gateway buffers, so they have left it before the batch's end.

@@ -45,6 +45,7 @@ const (
 	missesLastHolder     bug = "counts under a lock without its last holder's row"
 	countsUncommitted    bug = "counts a row that never commits"
 	drawsAgain           bug = "gives a committed value again"
+	leavesOrphan         bug = "leaves an orphan"
 	drawsFromCache       bug = "gives values out of order"
 	dropsNotification    bug = "drops a notification"
 	notifiesTwice        bug = "delivers a notification twice"
@@ -279,6 +280,9 @@ func (m *model) draw(t *modelTxn) {
 	s := Statement{Sent: t.LastSent, Answered: t.End, Rows: 1, Expected: 1, Complete: true, Drawn: m.drawn}
 	if m.slips(drawsFromCache) {
 		s.Drawn -= 3
+	}
+	if s.Breaches = new(int64); m.bug == leavesOrphan {
+		*s.Breaches = 1
 	}
 	t.Statements = append(t.Statements, s)
 }
