@@ -157,7 +157,8 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 
 // assignsReference reports whether a write may give a row of r, or of an heir, another parent on another shard.
 func (c *Catalog) assignsReference(r *Relation, write routine.Table) bool {
-	return slices.ContainsFunc(r.refers, func(x *Crossing) bool { return c.changesAny(r, x.Columns, write) }) ||
+	moves := r.refers != nil && r.Kind == Distributed && c.changesAny(r, []string{r.KeyColumn().Name}, write) // by a DELETE and an INSERT
+	return moves || slices.ContainsFunc(r.refers, func(x *Crossing) bool { return c.changesAny(r, x.Columns, write) }) ||
 		write.Assigned != nil && r.hidesKeys() && len(c.crossings) > 0 ||
 		slices.ContainsFunc(r.heirs, func(oid uint32) bool { return c.assignsReference(c.relationByOID[oid], write) })
 }

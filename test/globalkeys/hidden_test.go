@@ -34,8 +34,9 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	s.Fails("42501", "TABLE sluice.key_notes", "DELETE FROM sluice."+entries, "DROP TABLE sluice."+entries, "ALTER TABLE members DISABLE TRIGGER ALL")
 	s.Want("t", "SELECT sum(pg_total_relation_size(schemaname || '.' || tablename)) > 0 FROM pg_tables") // as tools ask
 	for _, call := range []string{
-		"pg_sluice.note('', 1, '', '', '', NULL)", "sluice.take_key_notes(false, '')", "sluice.claim_keys('', '{}', '{}', '')", "sluice.release_keys('', '{}', '{}', '')",
-		"sluice.reserve_keys('', '{}', '{}', '')", "sluice.find_keys('', '{}', '')", "sluice.change_ranges('', true, '[]', '')",
+		"pg_sluice.note('', 1, '', '', '', NULL)", "sluice.take_key_notes(false, '')", "sluice." + entries + "_claim('{}', '{}', '')",
+		"sluice." + entries + "_release('{}', '{}', '')",
+		"sluice.reserve_keys('', '{}', '{}', '')", "sluice." + entries + "_find('{}', '')", "sluice.change_ranges('', true, '[]', '')",
 		"sluice.watch_reference('members', '', '', '[]', '')", "sluice.run_for_key('members', '', '[]', '')", "sluice.make_runners()",
 		"sluice.empty_keys('{}', '')",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '[]', '', '')", "sluice.note_rows('members', '', 1, '', '')", "sluice.allow_for_strays()",

@@ -115,3 +115,20 @@ func TestAForeignKeyGivesNoRoleNewRights(t *testing.T) {
 	s.superuser(1).Fails("0A000", fmt.Sprintf("INSERT INTO public.passes VALUES (%d, 7)", s.clubOn(1)))
 	s.RunEach("DROP TABLE passes", "DROP OWNED BY keeper", "DROP ROLE keeper")
 }
+
+// The rows are committed after the transaction has begun, and before it has its locks.
+func TestANewForeignKeyChecksRowsThatTheSnapshotLacks(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	s.RunEach("CREATE TABLE passes (gate int, member bigint)", "SELECT create_distributed_table('passes', 'gate')", "CREATE TABLE other (n int)")
+	adder := s.cluster.Session(t, 1)
+	const add = "ALTER TABLE passes ADD FOREIGN KEY (member) REFERENCES members"
+	for _, opening := range []string{"SELECT count(*) FROM passes", "INSERT INTO other VALUES (1)", "ALTER TABLE other ADD m int"} {
+		adder.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", opening)
+		s.RunEach("INSERT INTO passes SELECT g, 1 FROM generate_series(1, 9) g")
+		if _, err := adder.Try(add); testcluster.SQLState(err) != "23503" && testcluster.SQLState(err) != "40001" {
+			t.Errorf("after %s: %v", opening, err)
+		}
+		adder.RunEach("ROLLBACK")
+		s.RunEach("DELETE FROM passes")
+	}
+}

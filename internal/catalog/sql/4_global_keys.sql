@@ -24,7 +24,7 @@ $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
 CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[]) RETURNS boolean LANGUAGE plpgsql
-  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
   -- A count would be rolled back with a savepoint, and come again.
@@ -48,7 +48,7 @@ END $$;
 
 -- Keeps a transaction from being prepared or committed while it has a note, whatever the gateway has planned.
 CREATE FUNCTION pg_sluice.require_checked() RETURNS trigger LANGUAGE plpgsql
-  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   stack text;
 BEGIN
@@ -78,7 +78,7 @@ END $$;
 -- Returns what a statement's notes come to, in the order of their events; see type event in package globalkey.
 -- A row of nulls ends a page that is not the last, and resume asks for the next.
 CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, event integer, shown text, subject json)
-  LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on AS $$
+  LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id_if_assigned();
   this_round CONSTANT bigint := pg_sluice.round();
@@ -112,11 +112,40 @@ BEGIN
   PERFORM set_config('sluice.key_round', '', true);
 END $$;
 
-CREATE FUNCTION sluice.claim_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Gives a key the functions that most statements need. Unlike EXECUTE, they keep their plans.
+CREATE FUNCTION pg_sluice.make_key_functions(id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  f record;
 BEGIN
-  PERFORM sluice.authorize(token);
-  EXECUTE format('INSERT INTO %s SELECT unnest($1), unnest($2)', pg_sluice.entries(key)) USING digests, owners;
+  FOR f IN VALUES
+    ('find', '', 'TABLE (digest uuid, owner bigint, version xid) STABLE',
+      'RETURN QUERY SELECT e.digest, e.owner, e.xmin FROM %1$s e WHERE e.digest = ANY (digests);'),
+    ('claim', 'owners bigint[],', 'void', 'INSERT INTO %1$s SELECT unnest(digests), unnest(owners);'),
+    -- While a key is being filled, a row may lack its entry, or share its value with a row that has one.
+    -- Unlike DELETE, the INSERT waits for an entry that is being committed, and fails with 40001 for one that the snapshot hides.
+    ('release', 'owners bigint[],', 'void', 'DECLARE deleted bigint; BEGIN
+      DELETE FROM %1$s USING unnest(digests, owners) AS gone (d, o) WHERE digest = d AND owner = o;
+      GET DIAGNOSTICS deleted = ROW_COUNT;
+      IF deleted < cardinality(digests) THEN
+        INSERT INTO %1$s SELECT unnest(digests), unnest(owners) ON CONFLICT DO NOTHING;
+        DELETE FROM %1$s USING unnest(digests, owners) AS gone (d, o) WHERE digest = d AND owner = o;
+      END IF; END;')
+  LOOP
+    EXECUTE format('CREATE FUNCTION sluice.%I(digests uuid[], %s token bytea) RETURNS %s LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off %s AS %L',
+      'entries_' || id || '_' || f.column1, f.column2, f.column3, CASE f.column1 WHEN 'release' THEN 'SET enable_hashjoin = off SET enable_mergejoin = off' END,
+      'BEGIN PERFORM sluice.authorize(token); ' || format(f.column4, pg_sluice.entries(id)) || ' END');
+  END LOOP;
+  -- pg_dump leaves out the members of an extension.
+  INSERT INTO pg_depend SELECT 'pg_proc'::regclass, p.oid, 0, e.tableoid, e.oid, 0, 'e' FROM pg_sluice.key_functions(id) p (oid), pg_extension e WHERE extname = 'plpgsql';
 END $$;
+
+CREATE FUNCTION pg_sluice.key_functions(id text) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+  SELECT oid FROM pg_proc WHERE proname >= ('entries_' || id)::name AND proname < ('entries_' || id || 'z')::name AND pronamespace = 'sluice'::regnamespace;
+$$;
+
+-- An upgrade drops the functions that it has not written.
+UPDATE pg_proc SET proname = proname WHERE oid IN (SELECT pg_sluice.key_functions(''));
 
 -- Makes those entries that do not exist, and returns the others. It waits for whoever is making or removing one.
 CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS TABLE (digest uuid, owner bigint)
@@ -140,29 +169,7 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION sluice.find_keys(key text, digests uuid[], token bytea) RETURNS TABLE (digest uuid, owner bigint, version xid) LANGUAGE plpgsql STABLE :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  RETURN QUERY EXECUTE format('SELECT digest, owner, xmin FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) USING digests;
-END $$;
-
--- While a key is being filled, a row may lack its entry, or share its value with a row that has one.
-CREATE FUNCTION sluice.release_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-DECLARE
-  deletion CONSTANT text := format('DELETE FROM %s USING unnest($1, $2) AS gone (d, o) WHERE digest = d AND owner = o', pg_sluice.entries(key));
-  deleted bigint;
-BEGIN
-  PERFORM sluice.authorize(token);
-  EXECUTE deletion USING digests, owners;
-  GET DIAGNOSTICS deleted = ROW_COUNT;
-  IF deleted < cardinality(digests) THEN
-    -- Unlike DELETE, this waits for an entry that is being committed, and fails with 40001 for one that the snapshot hides.
-    EXECUTE format('INSERT INTO %s SELECT unnest($1), unnest($2) ON CONFLICT DO NOTHING', pg_sluice.entries(key)) USING digests, owners;
-    EXECUTE deletion USING digests, owners;
-  END IF;
-END $$;
-
--- The same as claim_keys and release_keys for entries that have ranges, given as objects.
+-- Claims or releases entries that have ranges, given as objects.
 CREATE FUNCTION sluice.change_ranges(key text, claims boolean, entries jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   insertion CONSTANT text := format('INSERT INTO %1$s SELECT * FROM jsonb_populate_recordset(NULL::%1$s, $1)', pg_sluice.entries(key));
@@ -241,10 +248,16 @@ END $$;
 
 -- In this and the next two, the replication role spares each command the event triggers.
 CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+DECLARE
+  made regprocedure;
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM pg_sluice.drop_trigger(oid) FROM sluice.key_triggers WHERE key = id;
   DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(id)) AND deptype = 'e';
+  DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid IN (SELECT pg_sluice.key_functions(id)) AND deptype = 'e';
+  FOR made IN SELECT pg_sluice.key_functions(id) LOOP
+    EXECUTE 'DROP FUNCTION ' || made;
+  END LOOP;
   EXECUTE 'DROP TABLE IF EXISTS ' || pg_sluice.entries(id);
 END $$;
 
@@ -264,6 +277,7 @@ BEGIN
   -- The shard's own check could meet a stray, and the entries find all duplicates.
   PERFORM pg_sluice.mute(deferrable_constraint, true) WHERE deferrable_constraint IS NOT NULL;
   EXECUTE format('CREATE TABLE %s (%s) USING heap', pg_sluice.entries(id), columns);
+  PERFORM pg_sluice.make_key_functions(id);
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   PERFORM sluice.make_runners() FROM sluice.key_triggers WHERE key = id AND fills;

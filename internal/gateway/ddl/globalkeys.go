@@ -126,7 +126,7 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 // seeAllRows is adoptRows, where the transaction's snapshot may lack some.
 func (c *change) seeAllRows(r *catalog.Relation, shards []int) error {
 	moved := c.newlySpread(r) && c.after.Shards > 1
-	if c.Options.Level != txn.RepeatableRead || moved || c.rewrote(r) {
+	if c.Options.Level != txn.RepeatableRead || !c.Txn.TookSnapshot() || moved || c.rewrote(r) {
 		return nil
 	}
 	c.narrow = false // as for any repair

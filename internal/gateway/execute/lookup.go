@@ -103,7 +103,7 @@ func (l *lookup) start(e *execution) (result, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := e.finish(new(physical.Output), parts)
+	rows, err := e.finish(&physical.Output{CopyOut: e.query.CopyOut}, parts)
 	if e.job.changed = true; err != nil || !l.apart(e.run) || !l.entry.Found {
 		return rows, err
 	}

@@ -50,16 +50,16 @@ func (f *fakeShards) send(parts []txn.Statement) ([][]byte, error) {
 			}
 			continue
 		}
-		for n, digest := range list(1) {
+		for n, digest := range list(0) {
 			switch entries := f.entries[s.Shard]; {
-			case strings.Contains(s.SQL, "release_keys"):
+			case strings.Contains(s.SQL, "_release"):
 				delete(entries, digest)
 			case entries[digest] != "":
 				e := sqlerr.New(uniqueViolation, "duplicate")
 				e.TableName, e.Detail = "entries_abc", "Key (digest)=("+digest+") already exists."
 				return nil, e
 			default:
-				entries[digest] = list(2)[n]
+				entries[digest] = list(1)[n]
 			}
 		}
 	}

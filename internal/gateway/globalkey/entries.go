@@ -1,7 +1,6 @@
 package globalkey
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -87,10 +86,18 @@ func (ch *change) statement(function string) txn.Statement {
 	for _, n := range ch.notes {
 		digests, owners = append(digests, string(n.Digest)), append(owners, n.owner)
 	}
-	if function == "" && ch.claims {
-		function = "claim_keys"
+	switch {
+	case function != "":
+		return call(ch.shard, function, ch.key.ID, arrayOf(digests), arrayOf(owners))
+	case ch.claims:
+		return call(ch.shard, functionOf(ch.key, "claim"), arrayOf(digests), arrayOf(owners))
 	}
-	return call(ch.shard, cmp.Or(function, "release_keys"), ch.key.ID, arrayOf(digests), arrayOf(owners))
+	return call(ch.shard, functionOf(ch.key, "release"), arrayOf(digests), arrayOf(owners))
+}
+
+// functionOf names one of those that pg_sluice.make_key_functions gives a key.
+func functionOf(k catalog.TableKey, verb string) string {
+	return "entries_" + k.ID + "_" + verb
 }
 
 // part tells the shard's ledger of entries as if they were rows of the user's table, with their digests as shard keys.

@@ -85,7 +85,7 @@ func Find(cat *catalog.Catalog, k catalog.TableKey, digests ...Digest) txn.State
 		texts = append(texts, string(d))
 		access.Keys.Add(shardwire.Keys{Hashes: []uint64{d.hash()}})
 	}
-	s := catalog.Privileged("find_keys", k.ID, arrayOf(texts))
+	s := catalog.Privileged(functionOf(k, "find"), arrayOf(texts))
 	s.Access = access
 	s.Access.Reads = cat.Roots(k.Table.OID)
 	return txn.Statement{Statement: s, Shard: cat.Ranges.Shard(digests[0].hash())}

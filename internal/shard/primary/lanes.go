@@ -75,7 +75,8 @@ func laneWorthy(r *shardwire.Request) bool {
 	s := &r.Statements[0]
 	return r.View.Mode != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
 		!r.Flags.Has(shardwire.Hold|shardwire.Bulk) && r.Times.Transaction == 0 && len(s.SQL) <= maxQuickText &&
-		s.Effect == shardwire.Reads && s.Access.Traceless && !s.Access.Recalls && !s.Access.Folds && s.Options&^(shardwire.WithRowDescription|shardwire.Unprepared) == 0
+		s.Effect == shardwire.Reads && s.Access.Traceless && !s.Access.Recalls && !s.Access.Folds &&
+		s.Options&^(shardwire.WithRowDescription|shardwire.Unprepared|shardwire.Privileged) == 0
 }
 
 // admits reports whether a stream's first Request may run in a lane.
@@ -200,12 +201,24 @@ func (w *batch) run(t *term, backend *pool.Backend) bool {
 			backend.Close()
 			return false
 		}
-		queueBind(backend, s, s.ParamTypes, s.Bind, r.Schema)
+		types, bind, ok := s.ParamTypes, s.Bind, true
+		if isPrivileged(r) {
+			types, bind, ok = withToken(types, bind, t.token)
+		}
+		if !ok { // the core reports that
+			backend.Close()
+			return false
+		}
+		queueBind(backend, s, types, bind, r.Schema)
 		backend.QueueExecute()
 	}
 	backend.QueueSync()
 	backend.Send()
 	return w.collect(backend)
+}
+
+func isPrivileged(r *shardwire.Request) bool {
+	return r.Statements[0].Options&shardwire.Privileged != 0
 }
 
 // collect reads the batch's results up to the first that fails or is too large, and reports whether all were fine.
@@ -226,6 +239,8 @@ func (w *batch) collect(backend *pool.Backend) bool {
 			if lostStatement(sqlerr.Decode(m.Body())) {
 				backend.Close()
 			}
+		case kind == 'N' && slices.ContainsFunc(w.requests, isPrivileged): // it could show the token
+			clean = false
 		case len(w.rows)+len(m)-start > 2*quickBytes:
 			clean = false
 			backend.Interrupt()

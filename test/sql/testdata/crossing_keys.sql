@@ -42,6 +42,7 @@ TABLE person
 TABLE post
 TABLE reply
 TABLE flag
+UPDATE vote SET k = k + 100 WHERE k < 6
 TABLE vote
 INSERT INTO reply VALUES (101, NULL, 102), (102, NULL, 103), (103, NULL, 101)
 DELETE FROM reply WHERE id = 102

@@ -50,6 +50,8 @@ TABLE fan
 -- Lookups
 SELECT * FROM fan WHERE id = 5
 SELECT * FROM fan WHERE id = 5.0
+COPY (SELECT * FROM fan WHERE id = 5) TO STDOUT (FORMAT csv, HEADER)
+COPY (SELECT * FROM fan WHERE id = -5) TO STDOUT
 SELECT * FROM fan WHERE id = 5.4
 SELECT * FROM fan WHERE id = $1 with 6
 SELECT * FROM fan WHERE id = NULL
