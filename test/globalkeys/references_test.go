@@ -132,3 +132,19 @@ func TestANewForeignKeyChecksRowsThatTheSnapshotLacks(t *testing.T) {
 		s.RunEach("DELETE FROM passes")
 	}
 }
+
+func TestAChildsLockOutlastsAnUpdateOfItsParent(t *testing.T) {
+	s := newScene(t, testcluster.Options{}).withPasses("")
+	child, remover := s.cluster.Session(t, 0), s.cluster.Session(t, 1)
+	near := s.Int("SELECT max(g) FROM generate_series(1, 1000) g WHERE sluice.shard_of(g) = 1")
+	for id, change := range []string{"visits = 1", fmt.Sprint("club = ", near)} {
+		s.Run("INSERT INTO members VALUES (%d, NULL, %d)", s.clubOn(1), id)
+		child.RunEach("BEGIN", fmt.Sprintf("INSERT INTO passes VALUES (%d, %d)", s.clubOn(2), id))
+		s.Run("UPDATE members SET %s WHERE id = %d", change, id)
+		remover.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM members")
+		child.RunEach("COMMIT")
+		_, _ = remover.Try("DELETE FROM members WHERE id = %d", id) // it must fail, in one way or another
+		_, _ = remover.Try("COMMIT")
+		s.Want("0", orphans)
+	}
+}

@@ -27,9 +27,7 @@ CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key t
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
-  -- A count would be rolled back with a savepoint, and come again.
-  this_round CONSTANT bigint := coalesce(pg_sluice.round(), (extract(epoch FROM clock_timestamp()) * 1000000)::bigint);
-  first CONSTANT boolean := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards);
+  this_round bigint := pg_sluice.round();
   owner CONSTANT bigint := sluice.text_hash(shard_key);
 BEGIN
   -- An upsert sends a row to the shard of the one in conflict, which may have gone. As in sluice.misplaced, no function can catch this.
@@ -37,12 +35,13 @@ BEGIN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function or trigger gave a row a shard key that belongs on another shard',
       HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
   END IF;
-  IF first THEN
-    PERFORM set_config('sluice.key_round', this_round::text, true);
+  IF this_round IS NULL THEN
+    -- A count would be rolled back with a savepoint, and come again.
+    this_round := set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true);
     SET CONSTRAINTS sluice.keys_checked DEFERRED;
   END IF;
-  INSERT INTO sluice.key_notes
-  VALUES (own, this_round, first, clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192), subject);
+  INSERT INTO sluice.key_notes VALUES (own, this_round, NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards),
+    clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192), subject);
   RETURN false;
 END $$;
 
@@ -87,7 +86,7 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   IF NOT resume THEN
-    IF NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round) THEN
+    IF this_round IS NULL THEN
       RETURN;
     END IF;
     OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, CASE WHEN change < 0 THEN 0 ELSE kind END, net.shown, to_json(net.subject) FROM (

@@ -67,8 +67,9 @@ func (c *change) fillShard(cat *catalog.Catalog, key catalog.TableKey, shard int
 	var began globalkey.Extent
 	for page := int64(0); page == 0 || page < began.Pages; page += fillPages {
 		err := c.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role, Settings: c.Options.Settings}, func(own *change) error {
+			own.shards = cat.Shards
 			checker := globalkey.Checker{Catalog: cat, Building: true, Run: func(parts []txn.Statement) ([][]byte, error) {
-				run, err := own.Txn.Send(txn.Batch{Statements: parts, Shards: cat.Shards})
+				run, err := own.start(parts)
 				if err != nil {
 					return nil, err
 				}

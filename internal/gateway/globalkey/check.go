@@ -45,8 +45,8 @@ type Checker struct {
 	// Notices gets those that the triggers of actions raise.
 	Notices []byte
 
-	// near is a shard that the statement has used.
-	near int
+	// sources are the shards whose notes are being checked.
+	sources []int
 	// reserved has the entries that Meet has made ahead of their rows.
 	reserved map[Value]note
 	// met has the values for which ON CONFLICT was sent to a row. One is a duplicate only if it has changed hands since.
@@ -99,8 +99,9 @@ type source struct {
 func (c *Checker) Check(shards []int) error {
 	sources := make([]source, len(shards))
 	for i, shard := range shards {
-		sources[i].shard, c.near = shard, shard
+		sources[i].shard = shard
 	}
+	c.sources = shards
 	var held []note
 	for len(sources) > 0 {
 		notes, left, err := c.take(sources)

@@ -31,11 +31,12 @@ func (c *Checker) enforce(x *catalog.Crossing, e event, subjects []subject) erro
 	}
 	tests := []func([]int) ([]int, error){
 		func(among []int) ([]int, error) { return c.withChildren(children, among) },
-		func(among []int) ([]int, error) { return c.withoutParent(parents, among) },
+		func(among []int) ([]int, error) { return c.withoutParent(x, parents, among) },
 	}
-	if e == refers {
+	switch e {
+	case refers:
 		slices.Reverse(tests)
-	} else if e == restricted {
+	case restricted:
 		tests = tests[:1]
 	}
 	broken := positionsOf(subjects)
@@ -138,15 +139,29 @@ func (c *Checker) withChildren(s search, among []int) (_ []int, err error) {
 }
 
 // withoutParent returns the subjects that no parent has, and locks the others' parents.
-func (c *Checker) withoutParent(s search, among []int) ([]int, error) {
-	likely, err := c.locate(s, among)
-	if err == nil {
-		among, err = c.lockParents(s, likely, among)
+func (c *Checker) withoutParent(x *catalog.Crossing, s search, among []int) (_ []int, err error) {
+	places := []func() (shares, error){
+		func() (shares, error) { return c.beside(x, among), nil },
+		func() (shares, error) { return c.locate(s, among) },
+		func() (shares, error) { return s.route(among), nil },
 	}
-	if err != nil {
-		return nil, err
+	for i := 0; i < len(places) && err == nil && len(among) > 0; i++ {
+		var to shares
+		if to, err = places[i](); err == nil {
+			among, err = c.lockParents(s, to, among)
+		}
 	}
-	return c.lockParents(s, s.route(among), among)
+	return among, err
+}
+
+// beside guesses that parents are on their children's one shard, if both tables go by a column of the same name, such as a tenant.
+func (c *Checker) beside(x *catalog.Crossing, among []int) shares {
+	child, parent := x.From.Table, x.To.Table
+	if len(c.sources) != 1 || child.Kind != catalog.Distributed || parent.Kind != catalog.Distributed ||
+		x.To.ShardKey() >= 0 || child.KeyColumn().Name != parent.KeyColumn().Name {
+		return nil
+	}
+	return shares{c.sources[0]: {positions: among, keys: anyKey}}
 }
 
 // lockParents returns those of some subjects that it has not found.

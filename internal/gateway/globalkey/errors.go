@@ -120,7 +120,7 @@ func (c *Checker) show(side catalog.KeySide, s subject) (string, error) {
 		Bind: pgwire.TextBind(args...), Access: plainAccess(),
 	}
 	query.Access.Blind = true
-	answers, err := c.Run([]txn.Statement{{Statement: query, Shard: c.near, Joined: true}})
+	answers, err := c.Run([]txn.Statement{{Statement: query, Shard: c.sources[0], Joined: true}})
 	if err != nil {
 		return "", err
 	}
