@@ -29,4 +29,4 @@ Lookups, resolutions, draws, seals, cuts and catalog reads keep their rounds. Ev
 | A count of starts in the high bits of `Timestamp.Counter` | Timestamps that are rebuilt from a tick lose it, again silently. |
 | **Messages carry the beat itself, as a fact** | Chosen. A timestamp that no beat vouches for gets a round, so a forgotten field costs time and nothing else. `Resolve` and its answer carry none, and have a round anyway. |
 
-The answers wait in a layer between the link and the attempt, `gateway/proof`. Waiting inside the attempt would have spared a copy. But every path by which a row, an error or a `Confirm` takes effect would have needed its own check.
+The answers wait in a layer between the link and the attempt, `gateway/txn/proof`. Waiting inside the attempt would have spared a copy. But every path by which a row, an error or a `Confirm` takes effect would have needed its own check.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/gateway/proof"
+	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/meta/oracle/beat"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )

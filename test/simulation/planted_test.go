@@ -22,7 +22,7 @@ const (
 	ledgerDir  = "shard/commit/"
 	attemptDir = "gateway/txn/attempt/"
 	beatDir    = "meta/oracle/beat/"
-	proofDir   = "gateway/proof/"
+	proofDir   = "gateway/txn/proof/"
 	// alwaysPlanted is how many of the bugs are run without -long.
 	alwaysPlanted = 2
 )

@@ -3,7 +3,7 @@ package txn
 import (
 	"time"
 
-	"github.com/sluicedb/sluice/internal/gateway/proof"
+	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/strain"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
-	"github.com/sluicedb/sluice/internal/gateway/proof"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 )
 
