@@ -81,7 +81,6 @@ func (n *node) mux() *link.Mux {
 	mux.Name = topology.LinkName(n.Shard, n.Name)
 	mux.Relays = n.isMember
 	mux.Handle(kindElection, n.acceptPeer)
-	mux.Handle(kindWitness, n.acceptWitness)
 	confirm.Answer(mux, n.upholds)
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, shardwire.MethodServes, n.answerServes)

@@ -35,7 +35,6 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
-	asking.Go(func() { n.witnessFlushes(ctx, task, slot) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
@@ -93,4 +92,10 @@ func (n *node) catchesUp(index int) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.member != nil && n.member.CatchesUp(index)
+}
+
+func (n *node) hears(index int) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.member != nil && n.member.Hears(index)
 }

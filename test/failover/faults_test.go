@@ -100,6 +100,21 @@ func freezeReceivers(t testing.TB, primary health.Node) (receivers []int) {
 	return receivers
 }
 
+// replayUnwatched has the first standby replay some writes and a checkpoint while its node is paused, and leaves that so.
+// WAL passes through the node, so replay is held until all has arrived. Meanwhile runs just before it goes on.
+func (s *scene) replayUnwatched(write, meanwhile func()) {
+	primary, standby, replay := directly(s.t, s.primary), directly(s.t, s.first), processes(s.first, "startup")
+	s.must(local.Signal(syscall.SIGSTOP, replay...))
+	write()
+	end := primary.RunEach("CHECKPOINT", "SELECT pg_current_wal_flush_lsn()")
+	standby.Await("t", "SELECT pg_last_wal_receive_lsn() >= '%s'", end)
+	s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
+	meanwhile()
+	s.must(local.Signal(syscall.SIGCONT, replay...))
+	standby.Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s' FROM pg_wal_replay_resume()", end)
+	standby.Run("CHECKPOINT")
+}
+
 // behindSluice connects to a member's PostgreSQL as the other members do.
 func behindSluice(t testing.TB, n health.Node) testcluster.Session {
 	user := url.UserPassword("postgres", cluster.Secret.Password("replication"))

@@ -40,7 +40,7 @@ func TestStandbyLosesTheWALOfItsLastMoment(t *testing.T) {
 			session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last (v int)")
 			receiver, doomed := processes(s.second, "walreceiver"), cluster.PostgresPIDs(s.first.Name)
 			doomed = append(append(doomed, cluster.PostgresPIDs(s.second.Name)...), s.primary.PID)
-			postgres.Run("SELECT pg_switch_wal()")
+			postgres.RunEach("SELECT pg_switch_wal()", "SELECT pg_logical_emit_message(true, 'test', '')")
 			time.Sleep(time.Second) // until both standbys have that
 			if pause.paused {
 				s.must(local.Signal(syscall.SIGSTOP, s.first.PID))

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -61,16 +60,13 @@ func TestPageThatIsZeroedBeforeTheScrubHasSeenIt(t *testing.T) {
 func TestFileThatIsCutBeforeItsGrowthWasMeasured(t *testing.T) {
 	s := newScene(t)
 	s.unguardFirst()
-	session, standby := cluster.Session(t, 0), directly(t, s.first)
-	s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
-	session.Run(`DROP TABLE IF EXISTS grown; CREATE TABLE grown (v int) WITH (autovacuum_enabled = off);
-		INSERT INTO grown SELECT generate_series(1, 5000)`)
-	primary := directly(t, s.primary)
-	session.Want("5000", "SELECT count(*) FROM grown")
+	session, primary := cluster.Session(t, 0), directly(t, s.primary)
+	s.replayUnwatched(func() {
+		session.Run(`DROP TABLE IF EXISTS grown; CREATE TABLE grown (v int) WITH (autovacuum_enabled = off);
+			INSERT INTO grown SELECT generate_series(1, 5000)`)
+		session.Want("5000", "SELECT count(*) FROM grown")
+	}, func() {})
 	file := primary.Run("SELECT pg_relation_filepath('grown')")
-	primary.Run("CHECKPOINT")
-	standby.Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s' FROM pg_wal_replay_resume()", primary.Run("SELECT pg_current_wal_flush_lsn()"))
-	standby.Run("CHECKPOINT")
 	s.must(cluster.Kill(s.first.Name))
 	s.must(os.Truncate(filepath.Join(dataOf(s.first), file), 8192))
 	cluster.Heal(t)

@@ -61,15 +61,12 @@ func TestFileThatIsCutAsACheckpointRemovesTheWAL(t *testing.T) {
 	table := s.quietTable()
 	s.cutOnStandby(table, atOnce) // the new copy's WAL tells nothing of the table
 	s.cutOnStandby(table, func(cut func()) {
-		primary, standby := directly(t, s.primary), directly(t, s.first)
-		s.must(cluster.Signal(s.first.Name, syscall.SIGSTOP))
-		cut()
-		for range 8 {
-			primary.Run("SELECT pg_logical_emit_message(true, '', ''); SELECT pg_switch_wal()")
-		}
-		primary.Run("CHECKPOINT")
-		standby.Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s' FROM pg_wal_replay_resume()", primary.Run("SELECT pg_current_wal_flush_lsn()"))
-		standby.Run("CHECKPOINT")
+		primary := directly(t, s.primary)
+		s.replayUnwatched(func() {
+			for range 8 {
+				primary.Run("SELECT pg_logical_emit_message(true, '', ''); SELECT pg_switch_wal()")
+			}
+		}, cut)
 		s.must(cluster.Signal(s.first.Name, syscall.SIGCONT))
 	})
 	s.check()

@@ -59,6 +59,9 @@ func (m *Member) CatchesUp(index int) bool {
 	return m.current(p) && !p.Trusted && !p.Unable
 }
 
+// Hears reports whether the member at index has lately sent anything.
+func (m *Member) Hears(index int) bool { return m.now < m.peers[index].staleAt }
+
 func (y Yield) apply(m *Member) {
 	if m.CanYield(y.To) {
 		m.resigning, m.successor = true, ID{y.To, m.roster[y.To]}

@@ -116,7 +116,7 @@ func TestPagesAheadOfTheLogWaitForTheCatalog(t *testing.T) {
 			if state, _ := a.running.Load().log.current(); state.readable {
 				t.Fatal("it takes logins, so this test no longer tests anything")
 			}
-			if err := a.Follow(a.ctx, Upstream{}, nil); !errors.Is(err, ErrUnsure) {
+			if err := a.Follow(a.ctx, Upstream{}, wal.History{}, nil); !errors.Is(err, ErrUnsure) {
 				t.Errorf("following gave %v", err)
 			}
 			if _, err := a.Promote(a.ctx, at, 3); errors.Is(err, ErrDamaged) != isTable {

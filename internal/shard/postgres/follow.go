@@ -18,9 +18,9 @@ import (
 // ErrStuck means that a standby's primary sees it make no progress.
 var ErrStuck = errors.New("the standby is stuck")
 
-// Follow attaches a fenced standby to upstream, and returns when it cannot go on or watch returns.
+// Follow attaches a fenced standby to upstream, whose history it is on, and returns when it cannot go on or watch returns.
 // PostgreSQL stays attached until the next Fence. If watch returns ErrStuck, it is stopped.
-func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(context.Context) error) error {
+func (s *Server) Follow(ctx context.Context, upstream Upstream, history wal.History, watch func(context.Context) error) error {
 	if err := s.unsure(); err != nil {
 		return err
 	}
@@ -35,7 +35,11 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, watch func(conte
 		p.reserveWAL(ctx)
 	}
 	p.followed = true
-	if err := s.reload(ctx, p, s.streaming(upstream, standbyName(upstream.Slot.Term))); err != nil {
+	settings, err := s.startRelay(upstream, history)
+	if err != nil {
+		return err
+	}
+	if err := s.reload(ctx, p, settings); err != nil {
 		return err
 	}
 	crashpoint.Reach("standby-attached")

@@ -23,6 +23,8 @@ type owed struct {
 	// wrote is how far this member's last term had flushed its log, if no Fence has found that since.
 	wrote atomic.Pointer[wal.Position]
 	floor floor.Floor
+	// relayEnd is nil unless the standby may acknowledge more.
+	relayEnd atomic.Pointer[func()]
 }
 
 // writtenMark has how far a primary had flushed its log a moment ago, for a node that starts anew. Not every change leaves its

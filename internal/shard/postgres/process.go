@@ -190,6 +190,7 @@ func isFrozen(pid int) bool {
 // Stop returns once no process of PostgreSQL is left. It allows a clean
 // shutdown as much time as patience, and then ends it as a crash would.
 func (s *Server) Stop(patience time.Duration) {
+	s.endRelay()
 	s.halt(patience)
 	s.closeLog()
 }

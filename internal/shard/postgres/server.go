@@ -95,6 +95,8 @@ type Options struct {
 	Settings []string
 	// CatchesUp, if set, reports whether another member's node is at work on that, so that its WAL must be kept.
 	CatchesUp func(member int) bool
+	// Hears, if set, reports whether another member's node is there.
+	Hears func(member int) bool
 }
 
 // Server is one PostgreSQL and its files.

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/secret"
-	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 	"github.com/sluicedb/sluice/test/ports"
 )
@@ -88,14 +86,9 @@ func (m *member) admittedBy(primary *member, term uint64) (Upstream, wal.LSN) {
 // follow returns once m has caught up, and leaves it attached.
 func (m *member) follow(primary *member, term uint64) error {
 	upstream, target := m.admittedBy(primary, term)
-	// This stands for m's node.
-	var witness func() *replicate.Witness
-	witness = sync.OnceValue(func() *replicate.Witness {
-		return must(primary.Log().Witness(upstream.Slot.String(), func(flushed wal.LSN) { go func() { witness().Knows(flushed) }() }))
-	})
-	witness()
+	history := must(primary.readHistory(primary.latest.Load().system, term))
 	caughtUp := errors.New("caught up")
-	err := m.Follow(m.ctx, upstream, func(ctx context.Context) error {
+	err := m.Follow(m.ctx, upstream, history, func(ctx context.Context) error {
 		return cmp.Or(primary.Log().AwaitReplay(ctx, upstream.Slot.String(), target), caughtUp)
 	})
 	if errors.Is(err, caughtUp) {
@@ -288,7 +281,11 @@ func TestReplicationOffLoopbackIsEncrypted(t *testing.T) {
 	check(b.follow(a, 2))
 	check(b.checkpointOn(b.ctx, a.Listen))
 	check(a.Barrier(a.ctx, 2))
-	b.expect("SELECT conninfo ~ 'sslmode=require' AND conninfo ~ 'channel_binding=require' FROM pg_stat_wal_receiver", "t")
+	relayed := must(b.logInUpstream(b.ctx, Upstream{Addr: a.Listen})).Conn
+	defer relayed.Close()
+	if _, isEncrypted := relayed.(*tls.Conn); !isEncrypted {
+		t.Errorf("WAL comes by a %T", relayed)
+	}
 	conn := must(pgconn.Connect(a.ctx, endpoint(a.Listen)+" password="+a.password()))
 	defer conn.Close(a.ctx)
 	if version := conn.Conn().(*tls.Conn).ConnectionState().Version; version != tls.VersionTLS13 {

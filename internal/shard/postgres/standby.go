@@ -23,6 +23,7 @@ const (
 // replayed all the WAL it holds, and returns its position. Without data, it
 // returns the zero position. After an error PostgreSQL is stopped.
 func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
+	s.endRelay()
 	at, err := s.fence(ctx)
 	if p := s.running.Load(); err == nil && p != nil {
 		if p.startScrub(ctx, p); s.condemned.Load() {

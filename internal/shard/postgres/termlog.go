@@ -115,6 +115,9 @@ func (l *termLog) Abandon(ctx context.Context, member int, before wal.LSN) error
 	return err
 }
 
+// Hears implements replicate.Primary.
+func (l *termLog) Hears(member int) bool { return l.server.Hears == nil || l.server.Hears(member) }
+
 // Needs implements replicate.Primary.
 func (l *termLog) Needs(at wal.LSN) bool { return l.server.needsWAL(at) }
 

@@ -8,7 +8,7 @@
 //
 //   - Only WAL that is on the primary's disk is sent, and only once its whole record has been verified and inspected.
 //   - An acknowledgement counts only up to what was sent on its connection.
-//   - It counts only once the standby's node knows of it.
+//   - It comes through the Relay of the standby's node, which has first raised its floor. The primary raises its own before it counts it.
 //   - A connection counts only under the slot that was last admitted for its member.
 //   - A Stream belongs to one term, and reads only that term's history.
 //

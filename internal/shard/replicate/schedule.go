@@ -31,7 +31,7 @@ type schedule struct {
 
 	flushed wal.LSN // on the primary's disk
 	wanted  wal.LSN // somebody waits for it
-	durable wal.LSN // on a standby's disk too, as its node knows
+	durable wal.LSN // on a standby's disk too
 
 	standbys [members]standby
 	eager    int
@@ -46,8 +46,6 @@ type standby struct {
 	offered wal.LSN
 	fedAt   time.Duration
 	Progress
-	// known is how much of Flushed its node knows of.
-	known wal.LSN
 }
 
 // Progress is how much of the log a standby has on its disk, and has replayed.
@@ -62,26 +60,20 @@ func (s *schedule) noteFlushed(upTo wal.LSN) {
 
 // attach begins a connection, on which the standby asks for the log from start on.
 func (s *schedule) attach(member int, start wal.LSN) {
-	s.standbys[member] = standby{attached: true, offered: start, known: start, fedAt: -lazyTime}
+	s.standbys[member] = standby{attached: true, offered: start, fedAt: -lazyTime}
 }
 
 func (s *schedule) detach(member int) { s.standbys[member].attached = false }
 
 // acknowledge takes a standby's report. A receiver that has just connected
 // reports where its replay stands, which is more than this connection vouches for.
-func (s *schedule) acknowledge(member int, report Progress) {
+func (s *schedule) acknowledge(now time.Duration, member int, report Progress) {
 	k := &s.standbys[member]
 	vouched := min(k.offered, s.flushed)
 	k.Flushed = max(k.Flushed, min(report.Flushed, vouched))
 	k.Replayed = max(k.Replayed, min(report.Replayed, vouched))
-}
-
-// witness takes how much of what a standby has acknowledged its node knows of. Only that counts.
-func (s *schedule) witness(now time.Duration, member int, known wal.LSN) {
-	k := &s.standbys[member]
-	known = min(known, k.Flushed)
-	if k.known = max(k.known, known); known > s.durable && s.gate.Pass(known) {
-		s.durable, s.eager, s.since = known, member, now
+	if k.Flushed > s.durable && s.gate.Pass(k.Flushed) {
+		s.durable, s.eager, s.since = k.Flushed, member, now
 	}
 }
 

@@ -65,8 +65,7 @@ func (w *world) pass(d time.Duration) {
 			a := w.answers[0]
 			w.now, w.answers = a.at, w.answers[1:]
 			w.disk[a.member] = max(w.disk[a.member], a.upTo)
-			w.acknowledge(a.member, Progress{Flushed: a.upTo})
-			w.witness(w.now, a.member, a.upTo)
+			w.acknowledge(w.now, a.member, Progress{Flushed: a.upTo})
 		} else if w.now = min(w.due, end); w.due > end {
 			return
 		}
@@ -96,8 +95,7 @@ func TestDurableIsOnASecondDiskAndComesInTime(t *testing.T) {
 				w.cut(i)
 				w.attach(i, w.disk[i]/2)
 				// Until it is sent something, no claim of a new connection counts.
-				w.acknowledge(i, Progress{Flushed: w.flushed + 1})
-				w.witness(w.now, i, w.flushed+1)
+				w.acknowledge(w.now, i, Progress{Flushed: w.flushed + 1})
 				w.step()
 			},
 			"wait": func(t *rapid.T) {

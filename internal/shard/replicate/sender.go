@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -68,10 +69,6 @@ func (s *Stream) attach(k *sender, slot string, start wal.LSN) (err error) {
 		k.member = s.admitted(slot)
 		if k.member < 0 {
 			err = fmt.Errorf("replication slot %q does not exist", slot)
-			return
-		}
-		if s.unattended(k.member) {
-			err = errUnattended
 			return
 		}
 		place := &s.places[k.member]
@@ -153,7 +150,6 @@ func (k *sender) listen() error {
 		if report.Replayed < wal.LSN(k.unverified.Load()) {
 			report.Flushed = min(report.Flushed, report.Replayed)
 		}
-		// A receiver also reports each write before it has flushed it.
 		if report.Flushed <= last.Flushed && report.Replayed <= last.Replayed {
 			continue
 		}
@@ -162,24 +158,13 @@ func (k *sender) listen() error {
 	}
 }
 
-// acknowledge takes a report, and tells the standby's node of a new flush.
 func (k *sender) acknowledge(report Progress) {
 	s := k.stream
-	var witness *Witness
-	var flushed wal.LSN
-	s.change(func() {
-		if s.places[k.member].sender != k {
-			return
-		}
-		before := s.schedule.standbys[k.member].Flushed
-		s.schedule.acknowledge(k.member, report)
-		if flushed = s.schedule.standbys[k.member].Flushed; flushed > before {
-			witness = s.places[k.member].witness
+	s.advance(func() {
+		if s.places[k.member].sender == k {
+			s.schedule.acknowledge(alarm.Now(), k.member, report)
 		}
 	})
-	if witness != nil {
-		witness.tell(flushed)
-	}
 }
 
 func peekMessage(in *bufio.Reader) (pgwire.Message, error) {

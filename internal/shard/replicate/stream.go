@@ -32,6 +32,8 @@ type Primary interface {
 	Abandon(ctx context.Context, member int, before wal.LSN) error
 	// Needs is that of a wal.Log.
 	Needs(wal.LSN) bool
+	// Hears reports whether a member's node is there.
+	Hears(member int) bool
 	// Damaged takes a fault in WAL that it needs.
 	Damaged(*wal.Fault)
 	// Inspect fails if a record that begins before end must not leave. All of them are whole before flushed.
@@ -77,10 +79,9 @@ type Stream struct {
 
 // place is what a Stream holds for one member.
 type place struct {
-	slot    string
-	sender  *sender // nil unless attached
-	witness *Witness
-	watch   watch
+	slot   string
+	sender *sender // nil unless attached
+	watch  watch
 	// since is where the log ended when the term began, or the member was admitted. Its slot may hold older WAL.
 	since wal.LSN
 	// leftBehind says that its connection broke when it was far behind. It then has a moment to connect again.
@@ -135,7 +136,7 @@ func (s *Stream) Written() wal.LSN {
 func (s *Stream) Durable() wal.LSN { return wal.LSN(s.durable.Load()) }
 
 // OnDurable has f called whenever a standby's answer or the Stream's own flush
-// raises Durable. It runs with no lock held, on a goroutine of the Stream or in Knows, and
+// raises Durable. It runs with no lock held, on a goroutine of the Stream, and
 // positions may reach it out of order. A caller of Flushed must look at Durable itself.
 func (s *Stream) OnDurable(f func(wal.LSN)) { s.onDurable.Store(&f) }
 
@@ -217,7 +218,7 @@ func (s *Stream) change(f func()) (rose bool) {
 	return s.durable.Swap(uint64(s.schedule.durable)) < uint64(s.schedule.durable)
 }
 
-// advance is change for the Stream's own goroutines, and its witnesses.
+// advance is change for the Stream's own goroutines.
 func (s *Stream) advance(f func()) {
 	if !s.change(f) {
 		return

@@ -45,24 +45,24 @@ func (s *Stream) poll(ctx context.Context) (wal.LSN, error) {
 	return flushed, err
 }
 
+var errSilent = errors.New("the standby's node does not answer")
+
 func (s *Stream) examine() {
+	var heard [members]bool
+	for i := range heard {
+		heard[i] = s.config.Primary.Hears(i)
+	}
 	s.change(func() {
 		for i, k := range s.schedule.standbys {
 			if s.places[i].watch.examine(k) {
 				s.flushesAsked++
 			}
-			if s.unattended(i) && k.attached {
-				s.places[i].sender.end(errUnattended)
+			// A paused node keeps its connection open, and WAL would be kept for it without end.
+			if k.attached && !heard[i] && s.places[i].watch.receiving >= silentPulses {
+				s.places[i].sender.end(errSilent)
 			}
 		}
 	})
-}
-
-var errUnattended = errors.New("the standby's node does not answer")
-
-// unattended needs the lock.
-func (s *Stream) unattended(member int) bool {
-	return s.places[member].watch.unattended(s.schedule.standbys[member], s.config.KeptBytes/2)
 }
 
 // release keeps all the WAL that an attached standby lacks, and gives up on a member that is away and far behind.

@@ -1,7 +1,5 @@
 package replicate
 
-import "github.com/sluicedb/sluice/internal/wal"
-
 // These count pulses, so time for which the primary's node was itself stalled counts against nobody.
 const (
 	// stuckPulses is how long a standby may owe progress and make none.
@@ -10,7 +8,7 @@ const (
 	awayPulses = 4
 	// nudgePulses is when the primary writes a record, in case its flushed log ends within one that replay waits for.
 	nudgePulses = 4
-	// silentPulses is how long a standby's node may leave its flushes unanswered, however large.
+	// silentPulses is how long a standby whose node is not heard may take no WAL, before it counts as away.
 	silentPulses = 8
 )
 
@@ -19,24 +17,14 @@ type watch struct {
 	last Progress
 	// These count the pulses for which it has got nowhere with what it was sent, and with what it has.
 	receiving, replaying int
-	// silent counts those for which its node has owed an answer and given none.
-	silent int
-	known  wal.LSN
 }
 
 // examine takes a pulse's view of the standby, and reports whether the primary should write a record.
 func (w *watch) examine(k standby) (nudge bool) {
 	w.receiving = count(w.receiving, !k.attached || k.Flushed < k.offered && k.Flushed == w.last.Flushed)
 	w.replaying = count(w.replaying, k.Replayed < k.Flushed && k.Replayed == w.last.Replayed)
-	w.silent = count(w.silent, k.known < k.Flushed && k.known == w.known)
-	w.last, w.known = k.Progress, k.known
+	w.last = k.Progress
 	return w.replaying == nudgePulses
-}
-
-// unattended reports whether the standby's node is silent, and has missed more than so much WAL.
-// Its PostgreSQL keeps all that the node has not read, so it must be sent no more.
-func (w *watch) unattended(k standby, bytes uint64) bool {
-	return w.silent >= silentPulses && k.Flushed > k.known+wal.LSN(bytes)
 }
 
 func count(pulses int, stalled bool) int {
