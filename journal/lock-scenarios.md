@@ -10,7 +10,7 @@ The lock rule was mended one pair of statements at a time, and each fix came wit
 
 No expected answer is written down. A plain PostgreSQL plays the same scenario at `READ COMMITTED`, and the locker must get the same answers. Which locks conflict, and which are `ACCESS EXCLUSIVE`, is learned from whom PostgreSQL makes wait. An answer from `REPEATABLE READ` passes only where the locker takes over no lock, or only reads.
 
-A 40001 passes for a locker that has had a result and shares a lock or a row with the holder, for a holder whose table was locked, and after a failover. [Some needless ones](bugs/compatible-locks-restart.md) are excused and counted.
+A 40001 passes for a locker that has had a result and shares a lock or a row with the holder, for a holder whose table was locked, and after a failover. [Some needless ones](bugs/compatible-locks-restart.md) were excused and counted, until they were mended.
 
 | Option | Result |
 | --- | --- |

@@ -54,6 +54,7 @@ var reasons = map[string]string{
 	"restore_increment":          "it checks that the caller owns the sequence",
 	"prepared_xacts":             "it hides the transactions' names",
 	"table_locks":                "it shows the caller's own locks, as pg_locks does",
+	"claimed_as":                 "pg_inherits tells as much",
 	"layout":                     "sluice.shard_of tells as much",
 	"sequence_caches":            "pg_sequences tells as much",
 	"sizes":                      "pg_table_size and its kin tell as much",

@@ -214,6 +214,9 @@ const (
 	Renewable
 	// ListsLocks asks for Done.TableLocks.
 	ListsLocks
+	// Unseeing says that the attempt's later statements are likely to be Blind, or to find the rows that they pin.
+	// The node then spends no time on making its snapshot and its Floor exact for others.
+	Unseeing
 )
 
 // Has reports whether any of the given flags is set.
@@ -281,6 +284,12 @@ func (s *Statement) Pins() bool {
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
 func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode }
+
+// MayLockRows reports whether s may lock or write any.
+func (s *Statement) MayLockRows() bool {
+	a := &s.Access
+	return s.Changes() && (a.Writes != "" || a.Refers != "" || a.Locks != "" && !a.LocksTables() || !a.Proved() && !(a.Blind && a.NoCode))
+}
 
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.
 func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Lockless() }

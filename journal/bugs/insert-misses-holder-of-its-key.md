@@ -1,6 +1,6 @@
 # An insert waited for its key's deleter, and missed that commit
 
-**Its cost is open,** as `unnamed-key-restarts`.
+Its cost, once listed as `unnamed-key-restarts`, has ended since shards [ask the WAL](../conflicts.md).
 
 **Found by** a model reading the [fix for upserts](row-lock-waits-without-lock-rule.md).
 

@@ -1,11 +1,11 @@
 # A refresh restarts unrelated writers on shard 0
 
-**This bug is open.** Found by a model testing fixes. 0.3.0 has it too.
+Found by a model testing fixes. 0.3.0 has it too.
 
 **How it shows.** At `REPEATABLE READ` a transaction reads, writes and reads again on shard 0. It gets 40001 if any materialized view was refreshed after its first read.
 
 **Cause,** as read from the code. `ddl/send.go` sends the statements that open and close the view as writes of all tables, with nothing proved of their locks.
 
-**A likely fix,** not tried: have those two claim only the view. It needs a test that two refreshes of one view still see each other.
+**Fix.** A statement that proves nothing now holds only the locks that [PostgreSQL lists](../conflicts.md) for it, which here are the view's.
 
-**Test.** `TestAWriterBesideTheRefreshOfAnUnrelatedView` in `test/schema` is expected to fail.
+**Test.** `TestAWriterBesideTheRefreshOfAnUnrelatedView` in `test/schema`.

@@ -14,6 +14,6 @@ The second form had one mask for both takers, and a tester at once got 40001 for
 
 **What it missed.** Dynamic SQL, and a [plain `INSERT`](insert-misses-holder-of-its-key.md) that waits for a key to be freed.
 
-**Cost.** Three more numbers in each claim. A transaction restarts a little more often after such a write. That includes an ORM's `UPDATE` of all columns beside a child's insert, since a claim cannot know that the unique one keeps its value. So does an upsert after a `DELETE` that matched nothing, if that names no row. Both are open, and `TestUpdateThatKeepsItsKeyBesideAChild` shows the first.
+**Cost.** Three more numbers in each claim. A transaction restarts a little more often after such a write. That includes an ORM's `UPDATE` of all columns beside a child's insert, since a claim cannot know that the unique one keeps its value. So does an upsert after a `DELETE` that matched nothing, if that names no row. Both have ended since shards [ask the WAL](../conflicts.md), and `TestUpdateThatKeepsItsKeyBesideAChild` checks the first.
 
 **Test.** `TestWriteThatTakesOverARowSeesItsHolder`, `TestUpsertOfAParentTakesOverNothingFromItsChildren` and `TestUpsertInAFunctionTakesOverNothingFromOtherUpserts` in `test/transactions`.

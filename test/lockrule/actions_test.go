@@ -29,8 +29,6 @@ type action struct {
 	reads bool
 	// ddl marks a change of the schema, and keepsRows one that removes and rewrites none.
 	ddl, keepsRows bool
-	// vague says that shards know only which tables it uses, or not even that. They may take it for a holder when it is none.
-	vague bool
 	// only, unless nil, has the placements for which it is not refused.
 	only []placement
 }
@@ -56,7 +54,7 @@ var (
 )
 
 func dynamic(sql string) *action {
-	return &action{sql: "SELECT @run('" + sql + "')", vague: true, only: []placement{unspread}}
+	return &action{sql: "SELECT @run('" + sql + "')", only: []placement{unspread}}
 }
 
 func reads() []*action {
@@ -71,16 +69,16 @@ func reads() []*action {
 
 func tableLocks() []*action {
 	all := []*action{
-		{sql: "LOCK @gate; UPDATE @gate SET n = 7", vague: true},
-		{sql: "ALTER TABLE @gate ALTER n SET DEFAULT 0", ddl: true, keepsRows: true, vague: true},
-		{sql: "ALTER TABLE @gate ENABLE TRIGGER USER", ddl: true, keepsRows: true, vague: true},
-		{sql: "TRUNCATE @gate, @child", ddl: true, vague: true},
-		{sql: "SELECT @lock_table()", vague: true, only: undistributed},
-		{sql: "DO 'BEGIN LOCK @gate IN SHARE MODE; END'", vague: true, only: undistributed},
+		{sql: "LOCK @gate; UPDATE @gate SET n = 7"},
+		{sql: "ALTER TABLE @gate ALTER n SET DEFAULT 0", ddl: true, keepsRows: true},
+		{sql: "ALTER TABLE @gate ENABLE TRIGGER USER", ddl: true, keepsRows: true},
+		{sql: "TRUNCATE @gate, @child", ddl: true},
+		{sql: "SELECT @lock_table()", only: undistributed},
+		{sql: "DO 'BEGIN LOCK @gate IN SHARE MODE; END'", only: undistributed},
 		dynamic("LOCK @gate"),
 	}
 	for _, mode := range lockModes {
-		all = append(all, &action{sql: fmt.Sprintf("LOCK @gate IN %s MODE", mode), vague: true})
+		all = append(all, &action{sql: fmt.Sprintf("LOCK @gate IN %s MODE", mode)})
 	}
 	return all
 }
@@ -89,16 +87,16 @@ func rowLocks() []*action {
 	return []*action{
 		{sql: "SELECT n FROM @gate" + row1 + " FOR UPDATE"},
 		{sql: "SELECT n FROM @gate" + row1 + " FOR NO KEY UPDATE"},
-		{sql: "SELECT n FROM @gate" + row1 + " FOR SHARE", vague: true},
-		{sql: "SELECT id FROM @gate" + row1 + " FOR KEY SHARE", vague: true},
-		{sql: "SELECT id FROM @gate" + row1 + " FOR UPDATE SKIP LOCKED", vague: true},
-		{sql: "DECLARE c CURSOR FOR SELECT n FROM @gate" + row1 + " FOR UPDATE; FETCH 1 FROM c", vague: true, only: uncopied},
-		{sql: "SELECT @lock_row(@k)", vague: true},
+		{sql: "SELECT n FROM @gate" + row1 + " FOR SHARE"},
+		{sql: "SELECT id FROM @gate" + row1 + " FOR KEY SHARE"},
+		{sql: "SELECT id FROM @gate" + row1 + " FOR UPDATE SKIP LOCKED"},
+		{sql: "DECLARE c CURSOR FOR SELECT n FROM @gate" + row1 + " FOR UPDATE; FETCH 1 FROM c", only: uncopied},
+		{sql: "SELECT @lock_row(@k)"},
 		{sql: "UPDATE @gate SET n = n + 1" + row1 + " RETURNING n"},
 		{sql: "UPDATE @gate SET n = n + 1" + row2 + " RETURNING n"},
 		{sql: "INSERT INTO @child VALUES (@k, 1)"},
 		{sql: "UPDATE @gate SET n = 1" + noRow},
-		{sql: "SELECT n FROM @gate WHERE n < 0 FOR UPDATE", vague: true},
+		{sql: "SELECT n FROM @gate WHERE n < 0 FOR UPDATE"},
 		dynamic("SELECT FROM @gate" + row1 + " FOR UPDATE"),
 	}
 }
@@ -107,34 +105,34 @@ func keyLocks() []*action {
 	return []*action{
 		{sql: "DELETE FROM @gate" + row1},
 		{sql: insert1},
-		{sql: insert1 + ", (@k, 4, 5) ON CONFLICT DO NOTHING", vague: true},
+		{sql: insert1 + ", (@k, 4, 5) ON CONFLICT DO NOTHING"},
 		{sql: upsert1},
-		{sql: "COPY @gate FROM STDIN", input: "@k\t1\t5\n", vague: true},
-		{sql: "SELECT @insert_row(@k)", vague: true, only: uncopied},
+		{sql: "COPY @gate FROM STDIN", input: "@k\t1\t5\n"},
+		{sql: "SELECT @insert_row(@k)", only: uncopied},
 		{sql: "INSERT INTO @gate VALUES (@k, 3, 0); DELETE FROM @gate WHERE k = @k AND id = 3"},
-		{sql: "UPDATE @gate SET id = 5" + row1, vague: true},
-		{sql: "UPDATE @gate SET id = 1" + row2, vague: true},
+		{sql: "UPDATE @gate SET id = 5" + row1},
+		{sql: "UPDATE @gate SET id = 1" + row2},
 		{sql: "UPDATE @seat SET place = 3" + row1},
 		{sql: "UPDATE @seat SET place = 1" + row2},
 		{sql: "UPDATE @seat SET active = false" + row1},
 		{sql: "UPDATE @seat SET active = true" + row2},
 		{sql: "INSERT INTO @seat VALUES (@k, 3, 1, false)"},
-		{sql: "DO 'BEGIN " + insert1 + "; END'", vague: true, only: onShardZero},
+		{sql: "DO 'BEGIN " + insert1 + "; END'", only: onShardZero},
 		dynamic("DELETE FROM @gate" + row1),
 		dynamic(insert1),
 		dynamic(upsert1),
 		dynamic("UPDATE @seat SET active = false" + row1),
-		{sql: "DO $$BEGIN EXECUTE 'UPDATE @seat SET active = true" + row2 + "'; END$$", vague: true, only: []placement{unspread}},
+		{sql: "DO $$BEGIN EXECUTE 'UPDATE @seat SET active = true" + row2 + "'; END$$", only: []placement{unspread}},
 	}
 }
 
 func advisoryLocks() []*action {
 	return []*action{
-		{sql: "SELECT pg_advisory_xact_lock(@e)", vague: true},
-		{sql: "SELECT pg_advisory_xact_lock_shared(@e)", vague: true},
-		{sql: "SELECT pg_try_advisory_xact_lock(@e)", vague: true},
-		{sql: "SELECT pg_advisory_lock(@e)", release: "SELECT pg_advisory_unlock_all()", vague: true},
-		{sql: "SELECT @lock_number()", vague: true},
+		{sql: "SELECT pg_advisory_xact_lock(@e)"},
+		{sql: "SELECT pg_advisory_xact_lock_shared(@e)"},
+		{sql: "SELECT pg_try_advisory_xact_lock(@e)"},
+		{sql: "SELECT pg_advisory_lock(@e)", release: "SELECT pg_advisory_unlock_all()"},
+		{sql: "SELECT @lock_number()"},
 	}
 }
 

@@ -1,7 +1,6 @@
 package lockrule
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -77,19 +76,6 @@ func (o *oracle) mayRestartLocker(s scenario) bool {
 	return o.conflicts(s.holder, s.locker) || s.opening == readsOrders || o.outcome(s, "COMMIT").locker.code == restart
 }
 
-// errKnownRestart is for transactions that share no row, key or conflicting lock. See compatible-locks-restart in docs/known-issues.md.
-var errKnownRestart = errors.New("a needless restart of a known kind")
-
-// isVague reports whether shards may take the holder for one of the locker's locks, although it is none.
-func (s scenario) isVague() bool {
-	return s.level == repeatableRead && (s.holder.vague || s.locker.vague)
-}
-
-// metDDL reports whether a client's error blames the other's change of the schema.
-func (c *client) metDDL(other *action) bool {
-	return other.ddl && strings.Contains(c.err.Error(), "schema")
-}
-
 // accepted returns the transcripts that the locker may get.
 func (o *oracle) accepted(s scenario, got outcome) []transcript {
 	ending := "COMMIT"
@@ -118,34 +104,33 @@ func (o *oracle) accepted(s scenario, got outcome) []transcript {
 	return all
 }
 
+// staleSchema is what a statement that comes with its COMMIT can get if any DDL is landing just then. That is no matter of locks.
+const staleSchema = "the schema has changed (SQLSTATE 40001)"
+
 // judge returns what is wrong with an outcome, or nil.
 func (o *oracle) judge(s scenario, got outcome, failover bool) error {
 	holder, locker := got.holder, got.locker
-	var known error
 	switch {
 	case holder.err == nil, holder.code == restart && (failover || o.mayRestartHolder(s)):
+	case holder.code == restart && s.locker.ddl && s.order != beforeLock && strings.HasSuffix(holder.err.Error(), staleSchema):
 	case holder.code == lostSessionLock && failover && s.holder.release != "":
-	case holder.code == restart && holder.metDDL(s.locker):
-		known = errKnownRestart
 	default:
 		return fmt.Errorf("the holder failed: %w", holder.err)
 	}
 	if locker.code == lostSessionLock && failover && s.locker.release != "" {
-		return known
+		return nil
 	}
 	if locker.code != restart {
 		if accepted := o.accepted(s, got); !slices.Contains(accepted, locker.transcript) {
 			return fmt.Errorf("the locker got %v, and PostgreSQL gives %v; the holder got %v", locker.transcript, slices.Compact(accepted), holder.transcript)
 		}
-		return known
+		return nil
 	}
 	switch exposed := s.opening != locksFirst || locker.answers != ""; {
 	case exposed && (failover || o.mayRestartLocker(s)):
-		return known
+		return nil
 	case exposed && o.conflicts(s.holder, s.locker) && strings.Contains(locker.err.Error(), "in time"): // a wait across shards has a limit
-		return known
-	case exposed && (s.isVague() || locker.metDDL(s.holder)):
-		return errKnownRestart
+		return nil
 	}
 	return fmt.Errorf("the locker was restarted after %q: %w", locker.answers, locker.err)
 }

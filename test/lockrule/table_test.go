@@ -6,7 +6,6 @@
 package lockrule
 
 import (
-	"errors"
 	"flag"
 	"math/rand/v2"
 	"testing"
@@ -61,23 +60,21 @@ func playTable(t *testing.T, p, shared placement) {
 	t.Parallel()
 	f, o := onCluster(t, startCluster(t, shared, 1), p, 0), newOracle(t)
 	scenarios := table(o, p, rand.New(rand.NewPCG(*seed, uint64(len(p)))))
-	var strict, restarted, needless int
+	var strict, restarted int
 	for _, s := range scenarios {
 		f.describe(s)
 		got := f.play(s, "COMMIT", noFault)
 		switch err := o.judge(s, got, false); {
-		case errors.Is(err, errKnownRestart):
-			needless++
 		case err != nil:
 			t.Errorf("%s\n%v", s, err)
 		case got.holder.code == restart || got.locker.code == restart:
 			restarted++
 		}
-		if !o.mayRestartHolder(s) && !o.mayRestartLocker(s) && !s.isVague() && !s.holder.ddl && !s.locker.ddl {
+		if !o.mayRestartHolder(s) && !o.mayRestartLocker(s) {
 			strict++
 		}
 	}
-	t.Logf("%d scenarios, of which %d allow no restart; %d had one that is allowed, and %d a needless one", len(scenarios), strict, restarted, needless)
+	t.Logf("%d scenarios, of which %d allow no restart; %d had one that is allowed", len(scenarios), strict, restarted)
 	if strict < len(scenarios)/10 {
 		t.Error("too few scenarios forbid a restart")
 	}

@@ -12,5 +12,5 @@ func TestAWriterBesideTheRefreshOfAnUnrelatedView(t *testing.T) {
 	other.Run("REFRESH MATERIALIZED VIEW %s.m", schemaOf(t))
 	_, err := s.Try("INSERT INTO own VALUES (1); SELECT FROM own WHERE k = 1")
 	s.Run("ROLLBACK")
-	testcluster.KnownBug(t, "refresh-restarts-bystanders", testcluster.SQLState(err) == "40001")
+	testcluster.Check(t, err)
 }

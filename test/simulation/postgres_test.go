@@ -23,6 +23,8 @@ type database struct {
 	log     []record
 	flushed wal.LSN
 	waiters []*task
+	// rowLocks has all that were ever granted.
+	rowLocks []rowLock
 }
 
 type table byte

@@ -111,6 +111,7 @@ func (b *branch) grant(r *result, l lock) {
 	x := b.backend.xact
 	if l.mode == accessExclusive || l.on.key != all && l.on.table != advisory {
 		b.db.assign(x)
+		b.db.rowLocks = append(b.db.rowLocks, rowLock{l.on, x, b})
 	}
 	x.locks = append(x.locks, l)
 	r.locks = append(r.locks, grant{l, b.moment(), b.term})

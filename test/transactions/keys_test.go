@@ -14,19 +14,23 @@ type takeover struct{ schema, holder, taker string }
 
 // misses runs a takeover in a schema of its own, and reports whether the taker went on without the holder's commit.
 func (k takeover) misses(t *testing.T, c *testcluster.Cluster) bool {
+	return k.missesAfter(t, c, "SELECT FROM t LIMIT 0")
+}
+
+func (k takeover) missesAfter(t *testing.T, c *testcluster.Cluster, opening string) bool {
 	s, holder := c.Session(t, 0), c.Session(t, 0)
 	s.Run("CREATE SCHEMA takeover; SET search_path = takeover; CREATE TABLE sold (id int); %s", k.schema)
 	defer s.Run("ROLLBACK; DROP SCHEMA takeover CASCADE")
 	holder.Run("SET search_path = takeover")
 	holder.Run("BEGIN; %s; INSERT INTO sold VALUES (1)", k.holder)
-	s.Run("BEGIN; SELECT FROM t LIMIT 0")
+	s.Run("BEGIN; %s", opening)
 	holder.Run("COMMIT")
 	sold, err := s.Try("%s; SELECT count(*) FROM sold", k.taker)
 	if testcluster.SQLState(err) == "40001" {
 		return false
 	}
 	testcluster.Check(t, err)
-	return sold != "1"
+	return !strings.HasSuffix(sold, "1")
 }
 
 func TestEveryWayToStoreAKeySeesWhoFreedIt(t *testing.T) {
@@ -231,6 +235,7 @@ func TestWritesOfOtherKeysRestartNobody(t *testing.T) {
 	}
 }
 
+// No text shows which keys these free and store, so PostgreSQL is asked.
 func TestWritesOfKeysThatClaimsCannotTellApart(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	const uniqueNames, saveAll = ownedRows + "CREATE UNIQUE INDEX ON t (name)", "UPDATE t SET name = '#', n = 1 WHERE id = #"
@@ -248,6 +253,10 @@ func TestWritesOfKeysThatClaimsCannotTellApart(t *testing.T) {
 		"update of all columns": {uniqueNames, between(saveAll), between(saveAll)},
 		"audited dynamically":   {dynamicallyAudited, between(insertDrawn), between(deleteOwn)},
 	} {
-		t.Run(name, func(t *testing.T) { testcluster.KnownBug(t, "unnamed-key-restarts", n.restarts(t, c) > 0) })
+		t.Run(name, func(t *testing.T) {
+			if n.restarts(t, c) > 0 {
+				t.Fail()
+			}
+		})
 	}
 }

@@ -183,8 +183,7 @@ func TestUpdateThatKeepsItsKeyBesideAChild(t *testing.T) {
 	s.want("BEGIN; SELECT count(*) FROM @t_child", "0", "")
 	s.another(1).do("INSERT INTO @t_child VALUES (@1)")
 	s.do("UPDATE @t SET n = 0 WHERE id = @1")
-	_, code := s.send("SELECT count(*) FROM @t_child")
-	testcluster.KnownBug(t, "unchanged-key-restarts", code == "40001")
+	s.want("SELECT count(*) FROM @t_child", "0", "")
 }
 
 func TestUpsertInDynamicSQLBehindADelete(t *testing.T) {

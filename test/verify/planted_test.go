@@ -225,7 +225,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.LockRule},
 }, {
 	"a migration goes on with the snapshot from before its lock",
-	"internal/shard/commit/recheck.go", "return l.applyLockRule(s, f)", "return Go",
+	"internal/shard/commit/lockrule.go", "if !s.Repeatable() {", "if true {",
 	threeShards, []history.Check{history.LostWrite},
 }, {
 	"a snapshot moves though what it has shown has changed",

@@ -12,20 +12,26 @@ BEGIN
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
 END $$;
 
--- The OIDs by which gateways' claims may know a locked relation: its own and its ancestors'. It is null if they cannot be told, as
--- for one that has just been dropped or renamed. A relation that no claim names gets a number that stands for it on this shard.
+-- The OIDs by which gateways' claims may know a locked relation: its own and its ancestors'. It is null if it has just been renamed,
+-- and empty if it has been dropped or is newer than the snapshot. A relation that no claim names gets a number that stands for it on this shard.
 CREATE FUNCTION sluice.claimed_as(relation oid) RETURNS bytea LANGUAGE plpgsql STABLE STRICT :PRIVILEGED SET enable_seqscan = off AS $$
 DECLARE
   claimed bytea;
+  private CONSTANT bytea := int4send(relation::integer # (1 << 31));
 BEGIN
-  IF (SELECT relkind NOT IN ('r', 'p', 'v', 'm', 'f') OR relnamespace = 'sluice'::regnamespace FROM pg_class WHERE oid = relation) THEN
-    RETURN int4send(relation::integer # (1 << 31));
+  SELECT CASE WHEN relkind NOT IN ('r', 'p', 'v', 'm', 'f') OR relnamespace = 'sluice'::regnamespace THEN private END INTO claimed FROM pg_class WHERE oid = relation;
+  IF claimed IS NOT NULL OR NOT FOUND THEN
+    RETURN coalesce(claimed, '');
   END IF;
   WITH RECURSIVE tree (member) AS (SELECT relation UNION SELECT inhparent FROM pg_inherits JOIN tree ON inhrelid = member)
   SELECT CASE WHEN every(key IS NOT NULL) THEN string_agg(oidsend(substr(key, 2)::oid), '') END INTO claimed FROM tree, LATERAL (
     SELECT (SELECT (SELECT key FROM sluice.objects WHERE key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default"
         AND description ->> 'Schema' = (SELECT nspname::text COLLATE "default" FROM pg_namespace WHERE oid = relnamespace) LIMIT 1)
       FROM pg_class WHERE oid = member) AS key OFFSET 0) AS described;
+  IF claimed IS NULL AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
+    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attnum = -1 AND sluice.is_own(tableoid, ctid, xmin)) THEN
+    RETURN private; -- it is new
+  END IF;
   RETURN claimed;
 END $$;
 

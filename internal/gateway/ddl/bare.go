@@ -95,4 +95,9 @@ func (c *change) recordOutcome() error {
 func (c *change) raiseVersion() error { return c.apply(single, nil, nil) }
 
 // publish concludes a statement that has only rebuilt or tidied. That changes no data, so a failure here is like one between two shards.
-func (c *change) publish() error { return c.conclude((*change).raiseVersion) }
+func (c *change) publish() error {
+	return c.conclude(func(own *change) error {
+		own.narrow = true
+		return own.raiseVersion()
+	})
+}

@@ -41,7 +41,7 @@ func (t *Txn) open(r *Run) error {
 			return err
 		}
 	}
-	r.core.Late = late
+	r.core.Late, r.core.Unseeing = late, t.consultUnseeing(b)
 	t.startedAt = time.Now()
 	return t.admit(b, admit.Holding)
 }

@@ -27,15 +27,17 @@ type habit struct {
 }
 
 // habits has a table for interactive transactions, and one for those that come as one batch.
+// In unseeing, the interactive ones count their commits that read nothing once they had written.
 type habits struct {
-	seed                  maphash.Seed
-	interactive, pipeline [4096]habit
+	seed                            maphash.Seed
+	interactive, pipeline, unseeing [4096]habit
 }
 
 func newHabits() *habits {
 	h := &habits{seed: maphash.MakeSeed()}
 	for i := range h.interactive {
 		h.interactive[i].threshold, h.interactive[i].distrust = trusted, interactiveDistrust
+		h.unseeing[i].threshold, h.unseeing[i].distrust = trusted, interactiveDistrust
 		h.pipeline[i].distrust = pipelineDistrust
 	}
 	return h
@@ -59,8 +61,31 @@ func (t *Txn) consultHabit(b *Batch) (late, contested bool) {
 	return t.habit.score.Load() >= t.habit.threshold, b.Commit && t.habit.crowding.Load() >= crowded
 }
 
+// consultUnseeing reports whether a transaction that opens with b will probably read nothing once it has written.
+func (t *Txn) consultUnseeing(b *Batch) bool {
+	if t.unseeing = nil; b.Commit || t.options.Level != RepeatableRead || t.options.ReadOnly {
+		return false
+	}
+	all := t.manager.habits
+	t.unseeing = &all.unseeing[maphash.String(all.seed, b.Statements[0].SQL)%uint64(len(all.unseeing))]
+	return t.unseeing.score.Load() >= t.unseeing.threshold
+}
+
+func (h *habit) note(mistaken, committed bool) {
+	switch {
+	case mistaken:
+		h.score.Store(-h.distrust)
+	case committed && h.score.Load() < h.threshold:
+		h.score.Add(1)
+	}
+}
+
 // noteHabit follows the end of an attempt.
 func (t *Txn) noteHabit(committed bool) {
+	if t.unseeing != nil {
+		t.unseeing.note(t.core.SawAfterWriting(), committed)
+		t.unseeing = nil
+	}
 	h := t.habit
 	if h == nil {
 		return
@@ -72,10 +97,5 @@ func (t *Txn) noteHabit(committed bool) {
 		h.crowding.Store(was - (was+63)/64)
 	}
 	read, missed := t.core.Needed()
-	switch {
-	case read || missed && h.threshold == 0:
-		h.score.Store(-h.distrust)
-	case committed && h.score.Load() < h.threshold:
-		h.score.Add(1)
-	}
+	h.note(read || missed && h.threshold == 0, committed)
 }

@@ -66,8 +66,8 @@ type Txn struct {
 	begun, options Options
 	startedAt      time.Time
 	place          admit.Place
-	// habit is the record of transactions that open as this one did, or nil.
-	habit *habit
+	// These are the records of transactions that open as this one did, or nil.
+	habit, unseeing *habit
 	// active has the Runs with results still on shards or unsent.
 	active []*Run
 	reuse  reuse

@@ -98,6 +98,9 @@ func (f *Footprint) Concerns(s shardwire.Statement) bool {
 
 // Alters reports whether f, which Altering gave, may have changed one of the tables that a statement reaches, or any code.
 func (f *Footprint) Alters(s shardwire.Statement) bool {
+	if a := &s.Access; a.Shares() && a.NoCode && a.Blind { // it names all its tables, and beyond them can only lock
+		a.Proof = max(a.Proof, shardwire.Proved)
+	}
 	t := touchOf(&s.Access)
 	return !s.Access.Proved() || f.alters(&t)
 }

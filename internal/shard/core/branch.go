@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	announcing
 	// running waits for a Job, after which it goes on as the Job's purpose says.
 	running
+	// examining waits to hear whether the Job's statements have taken over a lock.
+	examining
 	// parked has undone its statements, and waits for a lock.
 	parked
 	// finishing starts what follows the statements.
@@ -65,6 +68,8 @@ type Branch struct {
 	Request *shardwire.Request
 	Job     Job
 	Result  Result
+	// Examination is set from Examine until Examined.
+	Examination *Examination
 
 	// Done and DropsRows are for Answer.
 	Done      shardwire.Done
@@ -131,6 +136,8 @@ type progress struct {
 	outbox                      outbox
 	search                      search
 	stay                        stay
+	// logged is a position in the WAL from before the Job with statements.
+	logged wal.LSN
 	// heldAt is for the Done.
 	heldAt timestamp.Timestamp
 	// inFile is when its commit first waited at a gate that was ajar, or zero.
@@ -152,7 +159,9 @@ type transaction struct {
 	ranCode         bool
 	unsettled       bool
 	// defers says that an earlier Job may have left checks for the commit, which PostgreSQL makes on the latest rows.
-	defers     bool
+	defers bool
+	// nests says that a statement has set a savepoint. The node's own are counted.
+	nests      bool
 	savepoints int
 	// tableLocks are those that PostgreSQL listed after the last statement that MayLockTables.
 	tableLocks []shardwire.TableLock

@@ -148,6 +148,8 @@ func (c *Core) apply(b *Branch, e *Event) {
 		c.ran(b)
 	case Inspected:
 		c.inspected(b, e.Inspection)
+	case Examined:
+		c.examined(b, e.Cleared)
 	case Answered:
 		c.answered(b, e.Resolution)
 	case Recovered:

@@ -50,6 +50,8 @@ const (
 	Ran
 	// Inspected answers Inspect, if the same Job is still running.
 	Inspected
+	// Examined answers Examine. Cleared says that nothing was taken over.
+	Examined
 	// Answered answers Ask, with a Resolution or, if the home gave none, nil.
 	Answered
 )
@@ -72,6 +74,7 @@ type Event struct {
 	LSN        wal.LSN
 	Round      confirm.Round
 	Until      time.Duration
+	Cleared    bool
 }
 
 // Inspection is what PostgreSQL says of a running Job's backend.
@@ -99,6 +102,8 @@ const (
 	Slow
 	// Inspect asks PostgreSQL about the Job's backend. It may be ignored, and comes again.
 	Inspect
+	// Examine puts the Branch's Examination, and leads to Examined in any case.
+	Examine
 	// Pass sends the rows that the Branch has gathered, and Drop throws them away, with all that a running Job still brings.
 	Pass
 	Drop
@@ -191,6 +196,8 @@ type Job struct {
 	// Savepoint, unless zero, numbers one to set before the Statements, or to go back to.
 	Savepoint  int
 	Statements []shardwire.Statement
+	// Signs has each of them that MayLockRows first write the Branch's signature to the WAL, for an Examination.
+	Signs bool
 	// Watched is the position of the statement whose binding is reported, or -1.
 	Watched int
 	// Settle runs deferred triggers, after closing cursors if RanCode.

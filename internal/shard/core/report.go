@@ -15,6 +15,8 @@ import (
 type Counts struct {
 	Imports, Reruns, CommitWaits, TurnWaits, Probes uint64
 	Commits, Prepares, Questions, Failures, Epochs  uint64
+	// Examinations counts the lock rule's doubts that PostgreSQL was asked about, and Cleared those that were unfounded.
+	Examinations, Cleared uint64
 	// TurnWaited sums the waits for turns that ended in getting them.
 	TurnWaited time.Duration
 }

@@ -42,6 +42,8 @@ func (b *Branch) waitsFor() trace.Wait {
 		return trace.Confirmation
 	}
 	switch {
+	case b.Examination != nil:
+		return trace.Durability
 	case b.state != running:
 		return trace.OtherCommits
 	case b.Job.End == Prepare:

@@ -47,6 +47,8 @@ type branch struct {
 	rows    rows
 	// keptKeys counts the updated rows in the backend's transaction whose statements are known to change no key.
 	keptKeys uint64
+	// signature is zero until it has signed.
+	signature uint64
 }
 
 // job is the state of the running Job that others may look at. It needs t.mu.

@@ -70,6 +70,7 @@ func (b *branch) work() {
 		result.Took = time.Since(started)
 	}
 	b.completeResult()
+	t.examiner.noteTop(uint32(result.Xid))
 	pid := b.putBackend()
 
 	t.mu.Lock()

@@ -44,8 +44,12 @@ func noteLock(result *core.Result, row pgwire.Message) {
 		locks.Advisory = append(locks.Advisory, commit.Advisory{Key: hash.Sum64(), Shared: mode == shardwire.Share})
 		return
 	}
+	if claimed != nil && len(claimed) == 0 && mode == shardwire.AccessExclusive {
+		locks.Dropped = true
+		return
+	}
 	tables := shardwire.AllTables
-	if claimed != nil {
+	if len(claimed) > 0 {
 		tables = shardwire.NoTables
 	}
 	for oid := range slices.Chunk(claimed, 4) {

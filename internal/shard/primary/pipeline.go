@@ -183,6 +183,9 @@ func (p *pipeline) queueStatements() *core.Failure {
 			p.skip(1)
 			untimed = false
 		}
+		if job.Signs && s.MayLockRows() {
+			p.queueSignature()
+		}
 		if f := p.queueStatement(i, s); f != nil {
 			return f
 		}

@@ -62,6 +62,7 @@ func (t *term) start() error {
 		{"create the database", t.createDatabase},
 		{"install schema sluice", t.install},
 		{"check whose data this is", t.assume},
+		{"follow the WAL", t.startExaminer},
 		{"start the core", t.startCore},
 		{"await the barrier", t.AwaitBarrier},
 		{"recover prepared transactions", t.recoverPrepared},
@@ -72,6 +73,7 @@ func (t *term) start() error {
 	}
 	go t.tick()
 	go t.rotateHolders()
+	go t.followRows()
 	go t.expireOutcomes()
 	go t.expireNotifications()
 	if layout, _ := t.layout(); layout.Strays {

@@ -88,7 +88,7 @@ func (t *term) counts() *counts {
 func countsOf(c core.Counts, l *lanes) *counts {
 	return &counts{turnWaited: c.TurnWaited, events: map[string]uint64{
 		"lane_read": l.reads, "lane_batch": l.batches, "rerun": c.Reruns, "snapshot_import": c.Imports,
-		"wait_for_commit": c.CommitWaits, "wait_for_turn": c.TurnWaits, "probe": c.Probes,
+		"wait_for_commit": c.CommitWaits, "wait_for_turn": c.TurnWaits, "probe": c.Probes, "examination": c.Examinations, "cleared": c.Cleared,
 		"commit": c.Commits, "prepare": c.Prepares, "resolve_sent": c.Questions, "failure": c.Failures, "epoch": c.Epochs,
 	}}
 }

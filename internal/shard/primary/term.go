@@ -37,8 +37,9 @@ type term struct {
 	db        *pgxpool.Pool
 	outcomes  *outcome.Store
 
-	calls atomic.Int32
-	sweep sweep
+	calls    atomic.Int32
+	sweep    sweep
+	examiner examiner
 
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
@@ -138,6 +139,8 @@ func (t *term) carry(e *core.Effect) {
 		b.slow()
 	case core.Inspect:
 		b.inspect()
+	case core.Examine:
+		b.examine()
 	case core.Pass, core.Drop:
 		b.judged(e.Kind == core.Pass)
 	case core.Deliver:

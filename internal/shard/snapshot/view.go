@@ -21,6 +21,9 @@ func (v *View) Hide(xid uint64) {
 // Shows reports whether the view takes xid as finished.
 func (v *View) Shows(xid uint64) bool { return v.mark.Finished(xid) && !slices.Contains(v.hidden, xid) }
 
+// ShowsShort is Shows for an xid as the WAL has it.
+func (v *View) ShowsShort(xid uint32) bool { return v.Shows(v.mark.Widen(xid)) }
+
 // Xmin returns the oldest xid that the view takes as running. Only a holder
 // whose own xmin is no newer has kept the row versions that the view needs.
 func (v *View) Xmin() uint64 {

@@ -115,6 +115,8 @@ type Run struct {
 	// Late, in a transaction's first Run, says that transactions like it have not read on a branch that began with exempt statements.
 	// If it begins with such statements, it then takes no snapshot until it reads.
 	Late bool
+	// Unseeing, likewise, says that they have had only exempt statements after their first write.
+	Unseeing bool
 
 	parts []part
 	opens bool
@@ -201,6 +203,7 @@ func (a *Attempt) Send(r *Run) error {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
 			s.Access.Row, s.Access.Pointed = 0, false
 		}
+		a.view.sawLater = a.view.sawLater || a.wrote && !s.Joined && !s.exempt()
 		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL && !s.onlyLocks()
 		a.history.ask(s)
 	}
@@ -234,6 +237,7 @@ func (a *Attempt) open(r *Run) {
 	if a.level != RepeatableRead {
 		return
 	}
+	a.view.unseeing = r.Unseeing
 	first := &r.Statements[0]
 	habitual := r.Late && (whole || !r.Commit && !a.single)
 	definesTemporary := r.OnlyDDL && first.Access.Writes == shardwire.UnknownTables

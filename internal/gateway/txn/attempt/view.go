@@ -30,6 +30,8 @@ type view struct {
 	retired bool
 	// read says that such a branch went on to a statement that is not exempt, and missed that one found no row.
 	read, missed bool
+	// unseeing is Run.Unseeing, and sawLater says that it was or would have been wrong.
+	unseeing, sawLater bool
 
 	// seen has what must be unchanged for the snapshot to move. Its keys point into hashes.
 	seen   []sighting
@@ -112,6 +114,9 @@ func (a *Attempt) EndStatements() { a.view.retired = a.view.retired || a.level =
 
 // Needed reports what would make Run.Late a mistake: a read on a branch that began with exempt statements, or a row not found.
 func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.missed }
+
+// SawAfterWriting reports what would make Run.Unseeing a mistake.
+func (a *Attempt) SawAfterWriting() bool { return a.view.sawLater || a.view.missed }
 
 // SeeCommitted applies the lock rule to a lock that was taken elsewhere: later statements
 // see everything that has been committed by now, or the transaction restarts.
@@ -236,7 +241,7 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 		view.Floor = v.floor
 	}
 	// A result that may be large cannot wait for confirmLocks.
-	if a.mayMove(c) && a.holdsAllSeen(c) && (c.exempt() || !a.holdsBeside(c.stream)) {
+	if a.mayMove(c) && !a.importedBeside(c.stream) && a.holdsAllSeen(c) && (c.exempt() || !a.holdsBeside(c.stream)) {
 		view.Mode, view.Seen = shardwire.Movable, v.seenOn(c.shard)
 	}
 	return view
@@ -286,6 +291,12 @@ func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 // mayMove reports whether a call at REPEATABLE READ could need a later snapshot.
 func (a *Attempt) mayMove(c *Call) bool {
 	return c.sees && (c.changes || a.view.floored() || c.stream.kind == native)
+}
+
+// importedBeside reports whether a branch is about to begin while another has imported the snapshot. That one could not
+// follow a move, so the shard must not make one just in case. It says Behind if a move is surely needed.
+func (a *Attempt) importedBeside(s *Stream) bool {
+	return s.kind != native && !a.view.unseeing && slices.ContainsFunc(a.streams, func(other *Stream) bool { return other != s && other.kind == imported })
 }
 
 // holdsAllSeen reports whether c's shard can check by itself that the snapshot may move.

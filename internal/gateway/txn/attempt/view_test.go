@@ -183,7 +183,7 @@ func TestLaterStateIsShownOnlyWhileEarlierLocksStand(t *testing.T) {
 		for verdict, code := range map[shardwire.Failure]string{shardwire.None: "", shardwire.NotPrimary: "40001"} {
 			t.Run(name+code, func(t *testing.T) {
 				s := newScript(t, RepeatableRead)
-				s.start(&Run{Batch: Batch{Statements: []Statement{update(0, 5)}}, Late: late})
+				s.start(&Run{Batch: Batch{Statements: []Statement{update(0, 5)}}, Late: late, Unseeing: true})
 				s.ticked(10)
 				s.succeed(0)
 				r := s.batch(update(1, 6))

@@ -230,6 +230,9 @@ func (a *Attempt) sendWave() {
 	if r.pauses() {
 		flags |= shardwire.Pauses
 	}
+	if a.view.unseeing {
+		flags |= shardwire.Unseeing
+	}
 	if len(w.calls) > 1 || r.More || r.Statements[w.from].Joined {
 		flags |= shardwire.Joint
 	}
