@@ -4,7 +4,7 @@
 
 A ticket marketplace that had grown on one PostgreSQL could place only two of its twelve tables. Nearly all had `id bigserial PRIMARY KEY`, and several a unique email, token or barcode. With the shard key added to each, a listing could be sold twice. Commits are atomic across shards, so a lookup table for such a key can be exact.
 
-Without its foreign keys and triggers, that schema now places eleven. The twelfth has an exclusion constraint.
+[Foreign keys](crossing-keys.md) have an entry of their own.
 
 ## Decisions
 
@@ -28,7 +28,7 @@ A transaction cannot clean up its own dead rows, so with notes keyed by xid alon
 | Digests of all keys in one table | `TRUNCATE` and `DROP` become deletions, which an old snapshot leaves incomplete. |
 | **A table of digests for each key** | Chosen. An entry is 24 bytes of data whatever the key. A type needs a spelling that is the same for equal values. |
 
-128 bits of SHA-256 decide equality. A collision would reject a sound row, and could not admit a duplicate. The price is random inserts, even for a serial key. Each entry also has the hash of its row's shard key. Nothing reads that yet, but lookups and upserts will, and adding it later would rebuild every key.
+128 bits of SHA-256 decide equality. A collision would reject a sound row, and could not admit a duplicate. The price is random inserts, even for a serial key. Each entry also has the hash of its row's shard key. Lookups and upserts read that.
 
 A key's id is a digest of its definition without names. So the gateway needs no rule for each kind of DDL: an id that has gone is dropped, and one without its four triggers is built. `TRUNCATE` disables one of those. Comparing files was the first idea, but PostgreSQL truncates in place a table that the same transaction has made.
 
@@ -36,7 +36,7 @@ A key's id is a digest of its definition without names. So the gateway needs no 
 
 At the statement's end, by the net change, with all releases before any claim. Replaying notes shard by shard would be an order that PostgreSQL might take, but it rejects `SET id = id - 1` and a row that moves to a lower shard. The net change never rejects what PostgreSQL accepts. It does accept a swap between shards.
 
-Code therefore cannot meet such a duplicate itself. `ON CONFLICT` and handlers that cover 23505 are refused when they are planned. Refusing only when the other row lies elsewhere was considered, but would pass in development and fail in production.
+Code therefore cannot meet such a duplicate itself. Its `ON CONFLICT` and handlers that cover 23505 are refused when they are planned. Refusing only when the other row lies elsewhere was considered, but would pass in development and fail in production.
 
 A value is also a lock, so the next statement sees its last holder's commit. The same statement's own triggers do not, if that holder was on another shard.
 
@@ -54,6 +54,41 @@ After a split, a half's index still has the other half's rows. A value that is f
 | A `BEFORE` trigger deletes the stray | It cannot see generated columns, plans users' expressions as the superuser, and races the deletion. |
 | **`indimmediate` is off until the deletion ends** | Chosen. PostgreSQL then leaves the check to a trigger that does not exist, and the entries find all duplicates. |
 
+### Lookups
+
+The gateway computes the digest itself, and asks every shard if it cannot be sure of a value's spelling.
+
+| Option at `READ COMMITTED` | Verdict |
+| --- | --- |
+| Entry and row at one snapshot | A write must announce its shards before the first step, so it would hold back commits on all of them. Kept for reads with aggregates or joins. |
+| Trust the entry | A row that moves in between is missed. |
+| **Two snapshots, and a second look at the entry if no row was found** | Chosen. The key is unique, so a row that is found is the one. The entry's `xmin` shows a row that has moved away and back. |
+
+With two snapshots the row's shard key is only likely, so the statement claims all keys of that one shard. Tables with policies get no lookup: the shard on which a statement runs would tell of a hidden row.
+
+### ON CONFLICT
+
+| Option | Verdict |
+| --- | --- |
+| Insert, and on a duplicate roll back and send the row elsewhere | Triggers and sequences run twice, and the first try can fail for reasons that a conflict would have spared it. |
+| Read the entry, then send the row | Two upserts of a new value both insert, and one must restart. |
+| Lock the entry, so that the row stays | It deadlocks with `DELETE`, which takes the row first, and makes `DO NOTHING` block deleters. |
+| **Reserve the entry with `DO NOTHING`, and else read its owner** | Chosen. Upserts of one value queue there. A reservation that a row uses needs no claim. |
+
+If the row in conflict has gone meanwhile, the new one would be stored on the wrong shard. The note rejects it before any foreign key or `AFTER` trigger sees it, and the attempt restarts. Where that would happen every time, as when `SET` moves the row, the gateway refuses instead.
+
+An index that lets strays pass cannot arbitrate, and one that does not would update a stray and lose the write. So an upsert waits for a split's deletion. Evicting the stray would spare that, and is not built.
+
+### Concurrent builds
+
+The key is watched first, and filled in ranges of pages under `FOR SHARE`. A scan by page misses a row that an update takes to a page already done, and that update makes no note if it keeps the value. So while a key is filling, a fifth trigger notes every update. Counting that as a claim was my first version, and was wrong on paper: an update and a delete in one statement cancel out, and leave the entry. It now counts only if nothing releases the value later. A release also names its owner, since an unfilled row may share its value with a new one.
+
+### Deferrable keys and exclusion constraints
+
+A deferrable key's triggers are tied to the user's constraint, so `SET CONSTRAINTS` and savepoints work with no state in the gateway. Their notes are made when they fire, by the superuser, so only plain columns are allowed.
+
+For exclusion, locking the equal parts and searching all shards would make all bookings of a room wait for each other. Entries with range columns under their own constraint wait only for overlaps. The digest is repeated as an `inet`, which PostgreSQL's own GiST can compare, so the hidden table depends on no extension.
+
 ## What went wrong
 
 - **Printed SQL does not always read back.** The triggers are made from the index's text. `IS DISTINCT FROM`, `NULLIF`, a simple `CASE` and row comparisons print no operator's schema, so `citext` came back as `text`, and a tester stored a duplicate. Those are refused. Splicing in the index's own node tree would close this for good, and lift the refusal of constants that hold domains.
@@ -66,33 +101,34 @@ After a split, a half's index still has the other half's rows. A value that is f
 
 ## Figures
 
-Four unreplicated shards and one client shared four cores of an overloaded machine, so take these as ratios. They are CPU time of all nodes, in three alternating runs of 2,000 statements. Nothing has been tuned.
+Four unreplicated shards and four `pgbench` clients shared three cores of a busy machine, so take these as ratios. They are CPU time of all nodes in µs, in three alternating runs of 1,000 to 6,000 statements.
 
-| ms | Key with the shard key | Global key |
-| --- | --- | --- |
-| Insert | 0.58, 0.57, 0.69 | 2.06, 2.65, 2.48 |
-| Delete | 0.70, 0.64, 0.69 | 2.63, 2.67, 2.15 |
-| Update of another column | 0.70, 0.72, 0.66 | 0.91, 0.86, 0.90 |
-| Read with the shard key | 0.39, 0.29, 0.27 | 0.35, 0.31, 0.30 |
-| Read by id alone | 1.06, 0.85, 1.06 | 0.80, 0.74, 0.94 |
+| | Keys with the shard key | Global key | Foreign key across shards |
+| --- | --- | --- | --- |
+| Insert | 515, 585, 460 | 1,650, 2,630, 1,860 | 2,490, 3,640, 2,720 |
+| Read | 185, 193, 170 | 773, 837, 790 | |
+| Update of another column | 565, 490, 595 | 1,990, 2,220, 2,190 | |
+| A row of a `COPY` of 100,000, one run | 3.3 | 37 | 31 |
 
-`COPY` of a million rows took 3.5 µs a row without, and 63 with. Two million took 61, and under `GOGC=50` the gateway's peak grew by 9 MB.
+The aims were twice the cost for an insert and 2.5 times for a lookup. Both are missed. Before any tuning, one run gave 4.6 times for the insert, 7.9 for the read and 10 for `COPY`. The read gained from two changes that were measured together: privileged reads may share a backend with other quick ones, and each key has functions that keep their plans, in place of `EXECUTE`. Making a note with one statement in place of two gained nothing that showed above the noise.
 
-The aim for an insert is twice the cost, and it is four times. In likely order of gain: send `take_key_notes` in the write's own batch; let the commit travel with the entries; give each key prepared statements in place of `EXECUTE`; and make `note` cheaper, which sets four settings and probes the index for each row.
+A profile is flat, and much of it is waking processes. An insert is five requests and a commit in two phases, where a plain one is one request. In likely order of gain:
+
+1. Send `take_key_notes` in the write's own batch, and let the commit travel with the last claim.
+2. Give foreign keys functions that keep their plans. Their queries pass through `EXECUTE` twice.
+3. Remember owners in the gateway. A row that is found proves the guess, so a repeated lookup would take one trip.
+4. For `COPY`, note a statement's rows at once, from a transition table.
+
+With 2 million rows and `GOGC=50`, a `COPY` grew the gateway's peak by 9 MB.
 
 ## Known gaps
 
-- At `REPEATABLE READ` a new key rewrites its table, to see rows that the snapshot lacks. PostgreSQL refuses that if the table is the type of another's column. Autocommit works.
+- At `REPEATABLE READ`, once there is a snapshot, a new key rewrites its table, to see rows that the snapshot lacks. PostgreSQL refuses that if the table is the type of another's column. Autocommit works.
 - `GROUP BY` a global primary key is refused if its table has a `json` column and is gathered for a join, since all its columns are then grouped by.
 - Building or dropping keys is slow with many partitions. For 300 empty ones on an overloaded machine, placing took 23 s, and `DROP` 14 s against 0.5 s. Profile `watch_key` and `forget_key` first: each key is a statement of its own.
 
 ## What comes next
 
-1. **Lookups.** A first step reads the entry's owner, and a dispatch like `Narrow` goes to that shard. The entry's read needs a snapshot, with the table's bit and the digest's hash as its `Access`. Writes by such a key gain most: today they claim all keys on all shards.
-2. **`ON CONFLICT`.** Evaluate the rows first, as for a `Deal`. Deal each to its entry's owner if it has one, and else to its own shard. If the check then finds a duplicate, or a claim whose owner belongs elsewhere, roll back to a savepoint and deal again. Never lock the entry before the row, since `DELETE` takes them the other way round. **An index that is not immediate cannot arbitrate**, and one that is would update a stray and lose the write. So on a half with strays these must wait, or evict. `plan.setKeys` also assumes that the row in conflict has the new row's shard key.
-3. **Concurrent builds.** Watch first, and fill in batches under `FOR SHARE`. A release already passes over a missing entry. The fill must tell its own row's entry from a duplicate with the same shard key, which the local index has ruled out.
-4. **Exclusion constraints.** Spread by the digest of the parts that are compared for equality, and give that key's table typed columns for the rest.
-5. **Users' functions in an index.** Put their bodies into the key's id, so that replacing one rebuilds it.
-6. **Foreign keys** can use the same notes, guard and end of statement. A cascade makes new notes, so `Check` must then loop until none are left.
-
-`sluice verify` does not race for such keys yet. `test/globalkeys` does, through failovers, a split and DDL, and then compares every entry with the rows.
+1. **Lookups** by lists, by expressions such as `lower(email)`, and in the steps of a join. Each partition's entries for a digest lie on one shard, so partitioned tables need only one more function.
+2. **`ON CONFLICT`** on partitioned tables needs the row's partition before it is sent. In stored code it needs calls from a shard back to the gateway.
+3. **Users' functions in an index.** Put their bodies into the key's id, so that replacing one rebuilds it.

@@ -1,0 +1,59 @@
+# Foreign keys across shards
+
+## The problem
+
+An order has a buyer and a listing, and can lie with only one of them. A marketplace's schema could place 2 of its 12 tables, mostly for such keys. With them it places all, but for its triggers that use other shards.
+
+## Decisions
+
+### Where the check happens
+
+| Option | Verdict |
+| --- | --- |
+| A stub for each child on its parent's shard, under a real foreign key | PostgreSQL does the locking, and a parent's deletion asks one shard. But each child writes a second row, the stubs have users' types and must follow every `ALTER`, a split must move them with their parents, and placing a table means building them. |
+| Hidden probe tables, so that PostgreSQL's own triggers do the queries | They would show in `\d` as referring tables. |
+| **The queries that PostgreSQL runs, sent by the gateway** | Chosen. Nothing is stored, so a key that starts or stops crossing shards only swaps triggers, and tables can be placed in any order. The price is that a parent's deletion asks every shard. |
+
+PostgreSQL looks for children with the latest snapshot, which a branch on an imported one cannot do. The lock rule stands in: a child's `FOR KEY SHARE` is told to the parent's shard as `Refers`, so whoever then removes the parent must see that commit or restart. The search is therefore a statement of its own, and never `Blind`.
+
+`FOR KEY SHARE` lets a row's shard key change. If the key refers to a global one, the lock is therefore claimed for all keys of the shard. That restarts more than it must.
+
+### What counts as a violation
+
+A child has the value and no parent does, at the time of the check. With that rule a note may be outdated, as it is after a deferred insert whose row was deleted again, and nothing has to be netted. A miss costs a second search, but is nearly always an error anyway.
+
+### Silencing PostgreSQL's triggers
+
+| Option | Verdict |
+| --- | --- |
+| Disable them | psql lists disabled internal triggers. |
+| Swap their function | `ATTACH` and `DETACH PARTITION` look for them by it. |
+| **Give them the condition `false`** | Chosen. The node tree is copied from a column's default. |
+
+### Deferring
+
+Keeping deferred values in the gateway would need its own `SET CONSTRAINTS`, a limit, and would lose the shard's guard. The hidden trigger carries the user's constraint instead, and the gateway sends `SET CONSTRAINTS ALL IMMEDIATE` before the commit. If it did not, the trigger would fire at the commit, and the guard would refuse its note.
+
+### Whose rights
+
+A plain `SELECT` as the superuser would not do even for a check: planning evaluates the functions in a table's partial indexes. Each owner has a `SECURITY DEFINER` copy of one function, in a schema that no role may use.
+
+An action's `AFTER` triggers fire inside that function, so as the owner. Before 18 PostgreSQL fires them as the session's role. With the session's search path, a role that may only delete parents could plant a function for the owner's trigger to call. It gets the owner's path instead.
+
+An owner under `FORCE ROW LEVEL SECURITY` would not see all rows, and nothing outside PostgreSQL's own triggers lifts that cheaply. It is refused.
+
+### Actions wait for the last page of notes
+
+`SET id = id + 1` gives notes from 1 to 2 and from 2 to 3. Applied page by page, a child could follow both. And a trigger that an action fires could fetch from the open cursor of notes. So actions are held, up to 64 MiB.
+
+## What is checked
+
+`test/sql` compares actions, deferral and DDL with PostgreSQL, and `test/differential` generates them. `test/globalkeys` races parents with children. `sluice verify` counts orphans in snapshots under faults, with a child that takes no lock as its planted bug.
+
+## What comes next
+
+- A partitioned parent. A row that changes partition fires the delete trigger, which PostgreSQL's own code tells from a deletion.
+- Actions that move a child, once a row with triggers and children can change its shard key.
+- Actions inside stored code, and catching a violation there, once code can call back to the gateway.
+- `ATTACH PARTITION` and `ALTER COLUMN TYPE` on loaded tables. Each shard checks the key against its own rows there, and has to be kept from it.
+- One round trip for all of a statement's keys. Each takes its own today.
