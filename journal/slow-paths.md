@@ -4,6 +4,23 @@ Against Citus, `create_distributed_table` took 4 to 5 times as long and `pgbench
 
 Figures in the text are single runs on 3 crowded cores with four shards of one, and show only proportions. `pg_stat_statements` with `track = all` and `track_planning` found each cause.
 
+## Before and after
+
+Three alternating rounds on those cores, with the page guard. The later build also has a cheaper guard, which accounts for part of the first two rows.
+
+| | Before | After | Wanted |
+| --- | --- | --- | --- |
+| `pgbench -i -s 10`, s | 8.7, 8.3, 10.7 | 4.1, 5.0, 5.3 | About 1.3 |
+| Distributing its million accounts, s | 7.9, 8.7, 7.1 | 3.8, 4.1, 4.6 | About 1.5 |
+| 200 partitions, s | 24.7, 20.4, 19.8 | 11.5, 16.1, 13.7 | 1.5, which is five times PostgreSQL's 0.3 here |
+| `COMMENT`, ms | 50, 36, 37 | 26, 26, 30 | 30 |
+| `CREATE TABLE`, ms | 65, 58, 50 | 45, 59, 55 | 30 |
+| `ADD COLUMN`, ms | 172, 108, 187 | 62, 52, 93 | 30 |
+| Distributing an empty table, ms | 276, 416, 245 | 67, 55, 100 | 30 |
+| A session's first `CREATE TABLE`, after one that has distributed a table, ms | 290, 214, 264 | 251, 287, 293 | 30 |
+
+The first two targets are scaled from Citus's times on other cores. Only the smallest statements meet theirs. The last row starts on a new backend, since distributing a table still makes the warm one private.
+
 ## DDL
 
 The statement itself took under 2 ms. The rest was Sluice's own functions, on shard 0 and then on the others.
@@ -12,7 +29,7 @@ The statement itself took under 2 ms. The rest was Sluice's own functions, on sh
 | --- | --- | --- |
 | A function in `LANGUAGE sql` is planned at each call, and these have large queries over the catalogs. `digest_of_roles` took 2.5 ms to plan and ran three times, since an `UPDATE` of no rows in `pg_authid` has the node compare all roles. | They are PL/pgSQL, and return early. | 200 partitions: 21.1 to 11.4 s |
 | The same in what watches `ALTER TABLE`, and in the list of emptied tables. | The same. | Within the noise |
-| Setting `session_replication_role` drops all of a backend's plans, and the move of an empty table set it. | Nothing is prepared for a table without rows. | Distributing one: about 200 to 65 ms, and the next statement no longer plans afresh |
+| Setting `session_replication_role` drops all of a backend's plans, and the move of an empty table set it. | Nothing is prepared for a table without rows. | Distributing one: about 200 to 65 ms |
 | DDL makes its backend private to its session, so each session's first statement ran on a new one. | A lone statement that can call no user's function leaves it shared. | A new session's `CREATE TABLE`: 180 or more to about 70 ms |
 
 A wrong guess was that distributing a table got a new backend. The count of started backends showed that it did not.
