@@ -79,6 +79,23 @@ Time on the way to a shard counts as congestion when even the quickest request o
 
 Without spare threads while refusing, the step's p99 was 332 and 283 ms, which is no worse. They stay for what they [gave on 24 cores](admission.md#ten-times-the-load-on-cores-enough), where some were idle.
 
+### Many gateways
+
+At 280 shards, least windows of 8 have more places than a gateway has sessions, so an even overload never queued there. `fleet_test.go` models one of 100 gateways, at three times capacity.
+
+| Change | p99 of those admitted |
+| --- | --- |
+| None | 13 s |
+| An interval without an answer no longer ends a run of congested ones | 13 s. Not kept. |
+| A shard's least windows come to 128 for all gateways together, and to at least one each | 96 ms |
+| Both | 97 ms |
+
+That made a further limit for the whole gateway needless. The shares are equal, and come from the list of gateways, so no shard has to send them. This has not run on real machines.
+
+### Stalls that are no congestion
+
+At 13,000 statements a second on ten cores, the trace put half of one episode's late reads at admission, for 150 ms each. Round trips had counted whole, so writers that waited for a stalled disk made a busy shard look congested, for reads too. Only the time on the way and at backends counts now.
+
 ## Beside earlier builds
 
 | 4 shards of three | 388c4e5 | before these rules | now |

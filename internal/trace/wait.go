@@ -75,6 +75,9 @@ func (s *Stay) Move(from, to Wait, d time.Duration) {
 	s.Add(to, duration(moved))
 }
 
+// Of returns the time of one wait.
+func (s *Stay) Of(w Wait) time.Duration { return duration(s[w]) }
+
 // Total returns the whole stay. The rest of the Request's round trip was spent on the way.
 func (s *Stay) Total() (total time.Duration) {
 	for _, micros := range s {

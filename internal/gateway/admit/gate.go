@@ -62,6 +62,7 @@ type Gate struct {
 	budget   *boundary.Budget
 	maxDelay time.Duration
 	bounds   bounds
+	gateways func() int
 	// lines is by shard. It only grows, under mu.
 	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
@@ -84,13 +85,16 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 	return newGate(budget, shards, cmp.Or(maxDelay, DefaultMaxDelay), short)
 }
 
+// ShareWith takes a function that counts the cluster's gateways. It must come before any other call.
+func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
+
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
 	return newGate(g.budget, len(*g.lines.Load()), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
 }
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
-	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b}
+	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, gateways: func() int { return 1 }}
 	g.shedding.delay = float64(maxDelay) / float64(interval)
 	g.mood.Store(new(g.shedding.mood()))
 	g.lines.Store(new([]*line))
@@ -119,7 +123,7 @@ type Sample struct {
 	Read bool
 	// Queued is how long such requests have been waiting for a backend.
 	Queued time.Duration
-	// Trip is the time from the request to its answer, or zero if that says nothing of the shard's load.
+	// Trip is the time that the request spent on the way, and on or before a backend. It is zero if that says nothing of the shard's load.
 	Trip time.Duration
 	// Wire is the part of a Trip that the request and its answer spent on their way.
 	Wire time.Duration

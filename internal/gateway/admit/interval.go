@@ -44,6 +44,7 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	if l.pressed++; l.waiting() == 0 {
 		l.pressed = 0
 	}
+	l.bounds = g.bounds.sharedBy(g.gateways())
 	l.measure(span)
 	l.moveWindow(g.shedding.phase != orderly || g.shedding.crowded, l.weight(g.mean))
 	l.age()

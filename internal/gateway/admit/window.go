@@ -25,6 +25,14 @@ type bounds struct {
 	leaps bool
 }
 
+// sharedBy returns the bounds for one of so many gateways, which together must not flood a shard.
+func (b bounds) sharedBy(gateways int) bounds {
+	const allFloors, allRests, leastRest = 128, 512, 4
+	gateways = max(gateways, 1)
+	b.floor, b.rest = min(b.floor, max(allFloors/gateways, 1)), min(b.rest, max(allRests/gateways, leastRest))
+	return b
+}
+
 // window finds how many transactions may be in flight at once. It has no clock and no lock.
 type window struct {
 	bounds

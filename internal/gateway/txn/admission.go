@@ -111,8 +111,9 @@ func (t *Txn) awaitVerdict(verdict <-chan error, shard int) error {
 func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
 	s := admit.Sample{Read: c.OnlyReads(), Queued: done.Queued, Strain: max(done.Strain, strain.Now())}
 	if waitedForRow := done.Row != 0; !waitedForRow && !c.Large() {
-		s.Trip = time.Since(epoch) - c.SentAt
-		s.Wire = s.Trip - done.Stay.Total()
+		// A wait for a disk or a standby is no sign that processors are short, and holding reads back would not end it.
+		s.Wire = time.Since(epoch) - c.SentAt - done.Stay.Total()
+		s.Trip = s.Wire + done.Stay.Of(trace.BackendQueue) + done.Stay.Of(trace.Backend)
 	}
 	m.config.Gate.Report(shard, s)
 	m.bulk.Report(shard, s)
