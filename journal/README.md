@@ -50,6 +50,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
+| | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
 | | [slow-paths](slow-paths.md) | Where did the time of DDL, of distributing a table and of `pgbench -i` go? |
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
 | | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |

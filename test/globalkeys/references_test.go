@@ -148,3 +148,15 @@ func TestAChildsLockOutlastsAnUpdateOfItsParent(t *testing.T) {
 		s.Want("0", orphans)
 	}
 }
+
+// These statements leave several pages of notes on each shard.
+func TestLargeStatementsKeepForeignKeys(t *testing.T) {
+	s := newScene(t, testcluster.Options{}).withPasses("ON DELETE CASCADE ON UPDATE CASCADE")
+	s.RunEach("ALTER TABLE members DROP CONSTRAINT members_email_key", "INSERT INTO members SELECT g, NULL, 2 * g FROM generate_series(1, 12000) g")
+	s.Fails("23503", "INSERT INTO passes SELECT g, 2 * g FROM generate_series(1, 12001) g")
+	s.RunEach("INSERT INTO passes SELECT g + 1, 2 * g FROM generate_series(1, 12000) g", "UPDATE members SET id = id + 1")
+	s.Want("12000", "SELECT count(*) FROM passes WHERE member = 2 * gate - 1")
+	s.RunEach("DELETE FROM members WHERE club > 10")
+	s.Want("10", "SELECT count(*) FROM passes")
+	s.audit()
+}

@@ -15,8 +15,19 @@ import (
 // keepCrossings follows a statement on all shards. It takes over the foreign keys that now span
 // shards, and gives back those that no longer do. Their rows need no check, since they held before.
 func (c *change) keepCrossings() error {
-	var statements []shardwire.Statement
-	for _, r := range c.after.Relations() {
+	statements := newWatches(c.after)
+	if statements == nil {
+		return nil
+	}
+	if err := c.do(c.all(), statements...); err != nil {
+		return err
+	}
+	return c.describeAgain()
+}
+
+// newWatches returns what gives each foreign key the triggers that it needs.
+func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement) {
+	for _, r := range cat.Relations() {
 		for _, k := range r.ForeignKeys {
 			switch x := r.CrossingOf(k.Name); {
 			case x == nil && k.Watched != "":
@@ -26,13 +37,7 @@ func (c *change) keepCrossings() error {
 			}
 		}
 	}
-	if statements == nil {
-		return nil
-	}
-	if err := c.do(c.all(), statements...); err != nil {
-		return err
-	}
-	return c.describeAgain()
+	return statements
 }
 
 // crosses reports whether a constraint that the statement adds is a foreign key across shards.

@@ -83,8 +83,9 @@ func (c *change) upgrade() error {
 		return err
 	}
 	logUnfit(described)
-	if bodies := newBodies(described); bodies != nil {
-		if err := c.do(c.all(), bodies...); err != nil {
+	// Earlier releases left a foreign key between a plain and a distributed table pending.
+	if repairs := append(newBodies(described), newWatches(described)...); repairs != nil {
+		if err := c.do(c.all(), repairs...); err != nil {
 			return err
 		}
 		if changes, err = c.ask(privileged("describe_changes", "0", "any")); err != nil {

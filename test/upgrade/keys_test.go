@@ -1,0 +1,38 @@
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestAnUpgradeEnforcesAKeyThatWasPending(t *testing.T) {
+	fromEach(t, func(t *testing.T, release string) {
+		c := begun(t, release)
+		c.Session(t, 0).RunEach("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (k int, parent int REFERENCES parent)",
+			"INSERT INTO parent SELECT generate_series(1, 9); INSERT INTO child SELECT id, id FROM parent", "SELECT create_distributed_table('child', 'k')")
+		testcluster.Check(t, c.Down())
+		c.Heal(t)
+		s := c.Session(t, 0)
+		for id := 1; id <= 9; id++ {
+			_, err := s.Try("DELETE FROM parent WHERE id = %d", id)
+			_ = testcluster.WantError(t, err, "23503")
+		}
+		s.RunEach("INSERT INTO child SELECT id + 1, id FROM parent")
+	})
+}
+
+func TestAnUpgradeKeepsKeysAcrossShards(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	c.Session(t, 0).RunEach("CREATE TABLE t (k int, id int PRIMARY KEY, up int REFERENCES t)", "SELECT create_distributed_table('t', 'k')",
+		"INSERT INTO t SELECT g, g, 1 FROM generate_series(1, 9) g")
+	for shard := range 2 {
+		behind(t, c, shard).Run("UPDATE sluice.release SET installed = 'older', described = 'older'")
+	}
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.Fails("23505", "INSERT INTO t SELECT g, 10 FROM generate_series(1, 9) g")
+	s.Fails("23503", "DELETE FROM t WHERE id = 1")
+	s.RunEach("INSERT INTO t SELECT g, g + 10, g FROM generate_series(1, 9) g")
+}
