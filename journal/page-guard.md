@@ -35,11 +35,11 @@ How is a page checked before PostgreSQL uses it? [Page bounds](page-bounds.md) s
 
 **A verdict counts only if its caller still waits.** A signal makes a backend begin its read anew. It may have changed the page by the time that the first check ends.
 
-**No file stays open.** Each check opens the caller's own file through `/proc`. That is about an eighth of its work, and there is no cache to go stale.
+**Files are known by their inodes.** Each check finds the caller's own file through `/proc`. At first it opened that anew, so that no cache could go stale. An open file keeps its inode's number, so a cache under that number cannot either. A file is closed within a second of its last use, and all are when descriptors run out.
 
 ## Cost
 
-The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and not shown where it fits.
+The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and not shown where it fits. The first figures here are from before [the calls were made cheaper](#making-the-calls-cheaper).
 
 [cost.sh](page-guard/cost.sh) ran with the guard off and on in turn, on an idle virtual machine of 32 AMD EPYC cores, with PostgreSQL 15. Servers had 10 cores, and the files were in memory, so no disk's delay hides anything. Both sides keep the bounds, whose own cost is therefore left out. The guard still started a goroutine for each call then.
 
@@ -71,7 +71,45 @@ A stopped call took 13 µs on a crowded machine before there were any bounds, wh
 | `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` under Go's poller | A scan took 550 ms for 340. |
 | [That flag, with a thread that waits in the kernel](variants/guard-stays-on-the-backends-core.patch), always or after 16 calls of one backend | A lone scan took 1.6 s for 3.0. But the main job made 4,255 or 5,980 statements/s for 8,305, in a single run on a disturbed host, and it needs two private functions of Go's runtime. |
 
-At four times the buffers, 5% is 17 µs a statement, and the guard takes 120. No way of waking closes that gap. It would take far fewer stopped calls, or a check within the backend. So the buffers now get a quarter of the memory, where they had 128 MB.
+At four times the buffers, 5% is 17 µs a statement, and the guard took 120. So the buffers now get a quarter of the memory, where they had 128 MB.
+
+### Making the calls cheaper
+
+We counted first, in the main job on 2 shards at 1,200 statements a second. We had expected the standbys' replay to make two thirds of the calls. It makes next to none soon after a checkpoint, since a page's first change then brings its image, and replay remembers lengths. Later in a checkpoint's cycle was not counted.
+
+| Stopped calls a statement | Primary's reads | Primary's `lseek`s | Both standbys |
+| --- | --- | --- | --- |
+| Data inside the buffers | 0.02 to 0.03 | 0.07 to 0.4 | under 0.04 |
+| Data three times the buffers | 0.5 to 0.6 | 0.06 to 0.4 | under 0.02 |
+
+None can be spared. A length that was judged a moment ago says nothing of a file that has grown by a page and been cut since. So each call was made cheaper.
+
+| Change | Why |
+| --- | --- |
+| The receiver judges the call itself, if nothing makes it wait | No second goroutine, and on a node with two threads no waking of the other. Whatever it does not pass goes the old way, so it gives no verdict of damage. |
+| Only raw system calls on that path | Each ordinary one wakes Go's monitor thread. The read has `RWF_NOWAIT`, so a cold page goes the old way too. |
+| Open files are kept | One `statx` in place of `readlink`, `open` and `close`. A limit of 128 made a query over 100 partitions slower than before, so it is 1,024. |
+| The checksum takes eight lanes at once, with AVX2 | It is now 1% of the node's work in a scan. The scrub gains too. |
+| In a **run** of calls, the node waits in the kernel with `SYNC_WAKE_UP` | Backend and node take turns on one processor. The earlier try kept the node's sockets unread. This one passes through Go's poller after every eighth call, and ends the run if that finds work. It needs Linux 6.6. |
+
+The last alone, on three crowded cores: a scan of 28,500 pages took 2.5 to 3.5 s before, 2.0 to 2.7 s with all but the runs, 1.05 to 1.2 s with them, and 0.08 s unguarded. The others were not timed apart.
+
+All together, in three alternating runs on the idle machine, with 32 MB of buffers and the unguarded cluster beside the guarded one. The limit was still 128 files, and a run was one process's 32 calls.
+
+| | Off, six runs | On, before | On, after |
+| --- | --- | --- | --- |
+| Main job, closed loop, statements/s | 23,086 to 25,677 | 15,646; 16,814; 17,652 | 20,361; 17,059; 18,790 |
+| Its CPU, µs a statement | 344 to 387 | 586; 550; 522 | 448; 535; 489 |
+| At 7,000/s, µs a statement | 739 to 836 | 913; 858; 881 | 848; 879; 842 |
+| At 7,000/s, multi-shard p99, ms | 25 to 33 | 33; 30; 33 | 34; 36; 29 |
+| `COPY` of 80 MB, s | 0.78 to 1.6 | 3.7; 2.9; 2.9 | 2.5; 2.3; 2.5 |
+| Vacuum | 0.13 to 0.20 | 1.5; 1.7; 1.6 | 1.4; 1.1; 1.1 |
+| `count(*)` | 0.07 to 0.12 | 0.52; 0.60; 0.54 | 0.37; 0.40; 0.38 |
+| Index build | 0.29 to 0.68 | 1.6; 1.3; 1.2 | 1.1; 1.0; 1.1 |
+| 60,000 scattered inserts | 0.38 to 0.54 | 3.9; 3.4; 3.7 | 2.7; 2.4; 2.6 |
+| New queries over 100 partitions | 1.4 to 1.5 | 5.6; 5.7; 5.6 | 5.4; 5.6; 5.4 |
+
+**The aim is still missed.** With data four times the buffers, the closed loop loses 24% where it lost 32%, and a statement at 7,000/s costs 12% more than unguarded. What is left has a flat profile: about eight system calls and two switches of process for each stopped call. Only a check within the backend would close the gap.
 
 ## What it does not see
 

@@ -1,0 +1,59 @@
+# Background work at the peak
+
+## The problem
+
+A checkout makes over a hundred hops in a row, and each waits for whatever has its processor. Which of the work that no client waits for gets in the way, and how can it give way and still finish?
+
+## What there is
+
+We sampled the main job on three crowded cores, with the files in memory. The first two columns are of 2 shards at 2,000 statements a second for 20 s, once each. The last is of one shard, with the data and the rate of an eighth of `--scale 0.125` at 18,400 a second, for 200 s and two checkpoints.
+
+| Share of the servers' processor time | Before | After | One shard, after |
+| --- | --- | --- | --- |
+| The scrub, on all members | 4.6% | 0.5% | 0.3% |
+| Measuring files, and checkups, in the nodes | 0.7% | 0.4% | under 0.1% |
+| Replay | 1.5% | 1.4% | 1.8% |
+| The standbys' trackers | 0.2% | 0.1% | 0.3% |
+| Checkpoints and restartpoints | | | 0.5% |
+| Autovacuum | | | 0.1% |
+
+So the scrub was most of it. Under load every large file has changed, so it read all the time, at 1% of a processor on each of 24 members. It also worked in bursts of 5 ms at each pulse, or of 200 ms that it had saved up, on a primary's only thread.
+
+## The decision
+
+A member is **busy** once its WAL has grown by 16 KiB in each of four pulses in a row. The processors' load would be the more direct sign, but standbys do not measure it, and a primary's one thread is held up on an empty machine too. A peak of reads alone is not noticed.
+
+| | Otherwise | Busy |
+| --- | --- | --- |
+| The scrub | 1% of the time | 0.2%, a millisecond a pulse, with nothing saved up |
+| The files' sizes | every second | every 5 s |
+| A checkup | every 20 s | every minute |
+
+These only find damage that nobody has met, since the [guard](page-guard.md) judges each read and [each removal](missing-files.md). So a member without the guard is never busy. Nor does the scrub's first round give way, from which pages get their bounds, or a pass that a copy waits for.
+
+## Weights do not help
+
+The plan was a low weight for replay, checkpoints, vacuum and exports. An earlier trial on the main job had found that within the noise, and [a small program](background-work/hops.c) shows why. Two processes pass a byte to and fro three times, every 1.5 ms, beside a third that never sleeps, all on one processor. The kernel is 7.3, with 250 ticks a second.
+
+| The two | The third | Median, µs | p90 | p99 |
+| --- | --- | --- | --- | --- |
+| Batch class, as nodes and backends are | absent | 413; 418 | 423; 457 | 454; 1,934 |
+| | as they are | 2,127; 3,264; 3,367 | 3,306; 6,063; 6,185 | 3,331; 6,613; 6,702 |
+| | at nice 10 | 2,545; 2,898 | 5,234; 5,704 | 6,707; 6,703 |
+| | with slices of 0.1 ms | 1,888; 2,006 | 3,525; 3,627 | 3,549; 3,683 |
+| | in the idle class, at nice 19 | 2,563 | 5,424 | 6,598 |
+| | in the idle class, and in their session | 420 | 440 | 696 |
+| Normal class | as they are, but for its class | 411 | 3,026 | 5,793 |
+| | at nice 10 | 413 | 448 | 2,475 |
+
+A process of the batch class preempts nobody, so it waits for the next tick whatever the other's weight. It does preempt the idle class, but only within its scheduling group, and each of PostgreSQL's processes makes a session, and so a group, of its own.
+
+Two ways would work, and neither was built.
+
+- **The idle class, with all processes in one control group.** An unprivileged process cannot leave that class again, so nothing would bound how long replay or a checkpoint takes on a full machine.
+- **The normal class for nodes and backends,** with the rest at nice 10. The batch class [saves about 12% on writes](wake-ups.md), and all that this could move out of the way is under 3%, exports aside.
+
+## Left as it is
+
+- **Checkpoints.** A primary's are spread over nine tenths of their interval. A standby's take a fifth, so that a failover seldom meets one. What that costs on a disk that many members share was not measured.
+- **Huge pages for the shared buffers.** A trial with a preloaded library saved 3% of all processor time. `MADV_COLLAPSE` needs the mapping aligned, and Linux aligns shared memory only where the operator has allowed it huge pages. Then, or with pages reserved, PostgreSQL gets them unaided.
