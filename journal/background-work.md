@@ -31,6 +31,14 @@ A member is **busy** once its WAL has grown by 16 KiB in each of four pulses in 
 
 These only find damage that nobody has met, since the [guard](page-guard.md) judges each read and [each removal](missing-files.md). So a member without the guard is never busy. Nor does the scrub's first round give way, from which pages get their bounds, or a pass that a copy waits for.
 
+## Standbys made new WAL segments a third of the time
+
+The log of that long run showed it. In each cycle a primary recycled all 67 segments, and a standby removed 22 or 23 and had to make as many anew. Those are sparse files, whose every flush allocates blocks. On ext4, a flush of 4,000 bytes took 522 and 596 µs at the median there, against 245 and 251 in a recycled segment, and twice as long at the p90 and p99 too. Each commit waits for such a flush.
+
+PostgreSQL keeps spare segments up to `max_wal_size` past the last redo point, which lasts just until the primary's next checkpoint ends. But a restartpoint can only begin then. So a standby's limit is now a quarter higher, for as much more disk. Under steady updates at `--max-wal-mb 256` it makes 0 or 1 segments of 33, where it made 11. The effect on the main job's p99 was not measured.
+
+A change of timeline still removes all but ten spare segments, on every member. So the first two cycles after a failover make new ones.
+
 ## Weights do not help
 
 The plan was a low weight for replay, checkpoints, vacuum and exports. An earlier trial on the main job had found that within the noise, and [a small program](background-work/hops.c) shows why. Two processes pass a byte to and fro three times, every 1.5 ms, beside a third that never sleeps, all on one processor. The kernel is 7.3, with 250 ticks a second.

@@ -2,6 +2,7 @@ package damage_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,16 +98,22 @@ func TestFilesThatPostgresRemovesAreNotMissed(t *testing.T) {
 		"BEGIN; CREATE TABLE things AS SELECT generate_series(1, 9000) k; ROLLBACK"} {
 		s.Run(sql)
 	}
-	// This passes a file of the commit log, and many of the subtransactions' parents.
-	s.usePages(33)
+	// This passes a file of each log.
+	direct.Run("CREATE TEMP TABLE pair AS SELECT 1 k")
+	direct.Run(`DO $$BEGIN FOR i IN 1..70000 LOOP
+		PERFORM FROM pair FOR SHARE; BEGIN PERFORM FROM pair FOR UPDATE; EXCEPTION WHEN OTHERS THEN RAISE; END; ROLLBACK; END LOOP; END$$`)
+	direct.Run("DROP TABLE pair")
+	s.usePages(29)
 	direct.Run("UPDATE pg_database SET datallowconn = true")
-	testcluster.Eventually(t, "the commit log's first file to go", func() bool {
+	testcluster.Eventually(t, "the logs' first files to go", func() bool {
 		for _, database := range strings.Fields(direct.Run("SELECT string_agg(datname, ' ') FROM pg_database")) {
 			testcluster.Dial(t, s.cluster.SocketDSN(s.victim)+" dbname="+database).Run("VACUUM FREEZE")
 		}
 		direct.Run("CHECKPOINT")
-		_, err := os.Stat(s.path("pg_xact/0000"))
-		return err != nil
+		return !slices.ContainsFunc([]string{"pg_xact", "pg_subtrans", "pg_multixact/offsets", "pg_multixact/members"}, func(log string) bool {
+			_, err := os.Stat(s.path(log + "/0000"))
+			return err == nil
+		})
 	})
 	s.Run("INSERT INTO answers VALUES (1)")
 	s.handOver()

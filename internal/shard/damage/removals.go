@@ -111,6 +111,10 @@ func (r *removals) suspect(name string) {
 		return
 	}
 	r.suspects = append(r.suspects, name)
+	r.wake()
+}
+
+func (r *removals) wake() {
 	select {
 	case r.heard <- struct{}{}:
 	default:
@@ -123,6 +127,7 @@ func (r *removals) lead() {
 		r.mu.Lock()
 		r.leads = true
 		r.mu.Unlock()
+		r.wake()
 		r.report()
 	}
 }
@@ -159,13 +164,18 @@ func (r *removals) run(ctx context.Context) {
 			_ = r.look()
 		}
 	}()
-	for running := true; running; {
+	// A standby may take no connections for long, and each try starts a process.
+	var again <-chan time.Time
+	for running, pause := true, removalPoll; running; {
 		select {
 		case <-r.heard:
+			pause = removalPoll
+		case <-again:
 		case <-ctx.Done():
 			running = false
 		}
-		for !r.judgeAll(ctx) && alarm.Sleep(ctx, 20*removalPoll) {
+		if again, pause = nil, min(2*pause, alarm.Period); !r.judgeAll(ctx) {
+			again = time.After(pause)
 		}
 	}
 	r.end(ctx.Err())

@@ -165,7 +165,7 @@ func conninfo(addr, application string) string {
 
 // streaming returns the settings of a standby of upstream.
 func (s *Server) streaming(upstream Upstream, application string) map[string]string {
-	return map[string]string{
+	settings := map[string]string{
 		// A stream costs little to begin again, and after a cut TCP would wait long before it tried the old one.
 		"primary_conninfo":  conninfo(upstream.Addr, application) + " keepalives_idle=1 keepalives_interval=1 tcp_user_timeout=3000",
 		"primary_slot_name": upstream.Slot.String(),
@@ -174,6 +174,13 @@ func (s *Server) streaming(upstream Upstream, application string) map[string]str
 		// A new primary must first finish its restartpoint, so one should seldom be under way.
 		"checkpoint_completion_target": "0.2",
 	}
+	// A restartpoint can begin only when its checkpoint has ended, by which time the primary's limit is used up. Without
+	// more spare segments the receiver would then make new ones, whose flushes take twice as long. See journal/background-work.md.
+	if s.settings["max_wal_size"] == "" && s.settings["min_wal_size"] == "" {
+		size := fmt.Sprint(s.maxWALMB()*5/4, "MB")
+		settings["max_wal_size"], settings["min_wal_size"] = size, size
+	}
+	return settings
 }
 
 // configure writes the configuration file. PostgreSQL reads it at its next start or reload.
