@@ -22,6 +22,9 @@ const (
 	// roomy is the idle share of the machine above which there is no rest. Demands
 	// then wait because transactions keep their backends over slow round trips.
 	roomy = 0.25
+	// While over tight of it is idle, the pool keeps one backend idle for each reserveShare that are busy.
+	tight        = 0.1
+	reserveShare = 4
 	// In a full pool, a backend that suits is likely to come free sooner than one could be replaced, and one
 	// that was just used to be needed again. So a demand waits for replaceDelay, unless one has been idle that long.
 	replaceDelay = 20 * time.Millisecond
@@ -63,9 +66,22 @@ func (p *Pool) grow() {
 			p.closeIdle(0) // it does not suit
 		}
 		t.covered = true
-		p.open, p.connecting = p.open+1, p.connecting+1
-		go p.connect(t, p.epoch)
+		p.startConnecting(t)
 	}
+}
+
+// growAhead follows each loan. It keeps some backends in hand, so that a burst does not have to wait for them.
+// A new one is the next to be lent, and so reads its catalogs and makes its plans while there is time.
+func (p *Pool) growAhead(profile *Profile) {
+	short := p.busy >= eagerBackends && len(p.idle) < p.busy/reserveShare
+	if short && p.open < p.size && p.connecting == 0 && cores.Latest().Spare > tight && time.Now().After(p.restUntil) {
+		p.startConnecting(&Ticket{Demand: Demand{Profile: profile}})
+	}
+}
+
+func (p *Pool) startConnecting(t *Ticket) {
+	p.open, p.connecting = p.open+1, p.connecting+1
+	go p.connect(t, p.epoch)
 }
 
 func (p *Pool) growLater() {

@@ -60,6 +60,7 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		p.removeIdle(slices.Index(p.idle, best))
 		delete(p.misled, d.Session)
 		p.busy++
+		p.growAhead(d.Profile)
 	}
 	return best
 }

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	idleLimit = time.Minute
+	// idleLimit outlasts the calm between two bursts of a peak, such as audits and checkpoints cause.
+	idleLimit = 15 * time.Minute
 	// One in warmShare of a pool's backends outlasts that, since starting them takes a burst's processor time just when it is short.
 	warmShare = 8
 )
