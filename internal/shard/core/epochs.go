@@ -38,7 +38,13 @@ func (c *Core) Pace(length time.Duration) { c.epochs.length = length }
 
 func (c *Core) paced() bool { return c.epochs.length > 0 && c.branches >= epochCompany }
 
-func (j *Job) flushes() bool { return j.End == Prepare || j.End == CommitPrepared }
+// flushIsNear reports whether a home's commit should leave its flush to the next epoch. If that may
+// begin now the commit opens it, since a flush by itself would cost another transaction on another backend.
+func (c *Core) flushIsNear() bool { return c.paced() && c.now < c.epochs.opened+c.epochs.length }
+
+func (j *Job) flushes() bool {
+	return j.End == Prepare || j.End == CommitPrepared || j.End == Commit && !j.Unflushed
+}
 
 // board makes b's Job wait for the next epoch, and reports whether it does.
 func (c *Core) board(b *Branch) bool {

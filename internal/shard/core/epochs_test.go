@@ -91,3 +91,13 @@ func TestALongTransactionHurriesTheEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitAfterAPauseOpensTheEpochAndFlushesForIt(t *testing.T) {
+	r := busyRig(t)
+	r.pass(2 * epoch)
+	first := r.client().send(committing, update(1))
+	if first.finishJob(); !first.running || first.Job.Unflushed {
+		t.Fatalf("its commit runs: %v, and leaves the flush to another: %v", first.running, first.Job.Unflushed)
+	}
+	r.commitUnflushed(2)
+}
