@@ -17,7 +17,8 @@ import (
 
 // quickBytes is the most that is moved behind the runtime's back. Bulk transfers
 // do wake the monitor, since it is what preempts a goroutine that stays busy.
-const quickBytes = 16 << 10
+// Writes do so only once in bulkBytes, since a few pages of WAL are no bulk.
+const quickBytes, bulkBytes = 16 << 10, 256 << 10
 
 // Conn is a socket with cheaper Read and Write. Deadlines and Close work as usual.
 type Conn struct {
@@ -35,6 +36,7 @@ type transfer struct {
 	attempt func(fd uintptr) bool
 	buffer  []byte
 	moved   int
+	bulk    int // written in large pieces since the monitor was last woken
 	errno   syscall.Errno
 }
 
@@ -116,7 +118,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if c.gathered != nil {
 		return c.gather(p)
 	}
-	if len(p) == 0 || len(p) > quickBytes {
+	if len(p) > quickBytes {
+		t.bulk += len(p)
+	}
+	if len(p) == 0 || t.bulk > bulkBytes {
+		t.bulk = 0
 		c.mayBlock()
 		return c.Conn.Write(p)
 	}
