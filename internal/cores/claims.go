@@ -2,6 +2,7 @@ package cores
 
 import (
 	"fmt"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,4 +54,14 @@ func (s *socketClaims) release(number int) {
 	delete(s.held, number)
 }
 
-func (s *socketClaims) taken(number int) bool { return unix.Connect(s.probe, s.address(number)) == nil }
+// taken is asked many times in a period, so it does not wake Go's monitor thread.
+func (s *socketClaims) taken(number int) bool {
+	name := s.address(number).Name
+	address := unix.RawSockaddrUnix{Family: unix.AF_UNIX}
+	for i := 1; i < len(name); i++ { // an abstract name begins with a zero
+		address.Path[i] = int8(name[i])
+	}
+	size := unsafe.Offsetof(address.Path) + uintptr(len(name))
+	_, _, errno := unix.RawSyscall(unix.SYS_CONNECT, uintptr(s.probe), uintptr(unsafe.Pointer(&address)), size)
+	return errno == 0
+}

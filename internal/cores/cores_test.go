@@ -144,3 +144,16 @@ func TestKernelCountsThisProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestANestBorrowsAHomeOnlyForItsOwnWork(t *testing.T) {
+	homes := listedClaims{}
+	n, _ := newNest(0, 2, homes, nil), newNest(1, 2, homes, nil)
+	for _, step := range []struct {
+		used float64
+		want int
+	}{{0.6, 1}, {0.95, 2}, {0.8, 2}, {0.6, 1}} {
+		if n.fit([]float64{0, 0.3}, step.used); len(n.cores) != step.want {
+			t.Fatalf("the nest is %v after %+v", n.cores, step)
+		}
+	}
+}

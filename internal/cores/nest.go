@@ -10,6 +10,10 @@ const (
 	// idle for more than roomy, since neighbours tend to share a cache, or else the idlest that beats its own.
 	cramped = 0.15
 	roomy   = 0.4
+	// Two nests on one processor spoil each other's caches and queue behind each other. So a nest borrows another's home
+	// only if its own work fills more than needy of its processors, and returns it once the rest would be less full than content.
+	needy   = 0.8
+	content = 0.7
 	// maxFloors bounds how many nests have claims on one home. Any more start where their number says.
 	maxFloors = 64
 )
@@ -57,6 +61,8 @@ func (n *nest) leave() {
 
 func (n *nest) isSeat(core int) bool { return core >= firstSeat(n.machine) && n.seats.taken(core) }
 
+func (n *nest) isBorrowed(core int) bool { return core != n.cores[0] && n.homes.taken(core) }
+
 // fit takes the idle share of each processor and how many the nest's own work has used.
 func (n *nest) fit(idle []float64, used float64) {
 	if n.isSeat(n.cores[0]) {
@@ -72,6 +78,13 @@ func (n *nest) fit(idle []float64, used float64) {
 			busiest = i
 		}
 	}
+	if used < content*float64(size-1) {
+		if i := slices.IndexFunc(n.cores, n.isBorrowed); i >= 0 {
+			n.cores = slices.Delete(n.cores, i, i+1)
+			return
+		}
+	}
+	borrows := used > needy*float64(size)
 	// Others' work cramps a nest too. It may then take one processor more than it needs, and so swap its busiest.
 	enough := 1 + int(math.Ceil(1.25*used))
 	if n.calm++; size == 1 || size <= enough && room < 1+2*cramped*float64(size-1) {
@@ -81,18 +94,19 @@ func (n *nest) fit(idle []float64, used float64) {
 	case n.calm >= calmPeriods:
 		n.cores = slices.Delete(n.cores, busiest, busiest+1)
 	case room < cramped/4*float64(size):
-		n.grow(idle, min(size, enough+1-size))
+		n.grow(idle, min(size, enough+1-size), borrows)
 	case room < cramped*float64(size):
-		n.grow(idle, min(1, enough+1-size))
+		n.grow(idle, min(1, enough+1-size), borrows)
 	}
 }
 
-func (n *nest) grow(idle []float64, count int) {
+func (n *nest) grow(idle []float64, count int, borrows bool) {
 	for range count {
 		best, bestRoom := -1, cramped
 		for step := 1; step < n.machine; step++ {
 			c := (n.cores[0] + step) % n.machine
-			if room := min(idle[c], roomy); room > bestRoom && !slices.Contains(n.cores, c) && !n.isSeat(c) {
+			room := min(idle[c], roomy)
+			if room > bestRoom && !slices.Contains(n.cores, c) && !n.isSeat(c) && (borrows || !n.isBorrowed(c)) {
 				best, bestRoom = c, room
 			}
 		}
