@@ -9,7 +9,9 @@ import (
 // latencies cannot show that under overload, since they count a refusal as infinitely late.
 type answers struct {
 	admitted, refused Histogram
-	anyRefused        atomic.Bool
+	// lag is from when a transaction was due until it began, for want of a session or of the benchmark's own processors.
+	lag        Histogram
+	anyRefused atomic.Bool
 }
 
 // Outage leaves the transactions that overlap it out of the times of admitted and refused ones, until end is called.
@@ -18,8 +20,11 @@ func (e *Env) Outage() (end func()) {
 	return func() { e.outages.Add(1) }
 }
 
-func (a *answers) time(env *Env, transact func() ending) ending {
+func (a *answers) time(env *Env, scheduled time.Time, transact func() ending) ending {
 	began, outages := time.Now(), env.outages.Load()
+	if !scheduled.Before(env.Start) {
+		a.lag.Add(began.Sub(scheduled))
+	}
 	end := transact()
 	switch {
 	case began.Before(env.Start) || outages%2 == 1 || outages != env.outages.Load():
@@ -32,7 +37,10 @@ func (a *answers) time(env *Env, transact func() ending) ending {
 	return end
 }
 
-func (a *answers) report(env *Env) {
+func (a *answers) report(env *Env, open bool) {
+	if open {
+		env.Observe("start_lag_p99_ms", float64(a.lag.Quantile(0.99)))
+	}
 	if !a.anyRefused.Load() {
 		return
 	}

@@ -79,7 +79,7 @@ func runOnce(ctx context.Context, o *Options, env *Env, scenario Scenario, rate 
 		fmt.Fprintln(env.Log, "checking")
 		err = work.Check(ctx)
 	}
-	r.answers.report(env)
+	r.answers.report(env, rate > 0)
 	return r.report(rate, usage), err
 }
 
@@ -199,7 +199,7 @@ func (r *run) serve(ctx context.Context, s *Session, scheduled time.Time) ending
 		r.fail(err)
 		return abandoned
 	}
-	end := r.answers.time(r.env, func() ending { return r.transact(ctx, s, &t, giveUp) })
+	end := r.answers.time(r.env, scheduled, func() ending { return r.transact(ctx, s, &t, giveUp) })
 	if t.Done != nil {
 		t.Done(end.outcome())
 	}
