@@ -106,7 +106,7 @@ The two kinds of turn ran beside an unchanged gateway on a cluster that was just
 
 **Less garbage broke something.** A gateway gave its memory back after three seconds of allocating under 4 MB a second. Now 3,500 statements a second did that, and the trace showed forced collections under load. It must now be nearly idle as well.
 
-**Huge pages** took 1.9% of a young gateway's time, all in one go every three seconds, on the processor that its one thread needs. They are now asked for one at a time, with rests.
+**Huge pages** took 1.9% of a young gateway's time, all in one go every three seconds, on the processor that its one thread needs. They are now asked for one at a time, with rests. They have since been [taken out](gateway-stalls.md#huge-pages-are-gone).
 
 ## Interfaces, again
 

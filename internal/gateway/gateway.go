@@ -25,7 +25,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
-	"github.com/sluicedb/sluice/internal/hugepages"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -132,7 +131,6 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = clock.Run(links) })
 	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
-	background.Go(func() { hugepages.Keep(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	if _, err := nodes.Await(ctx); err != nil {
@@ -143,6 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cluster.WatchService(links) })
 
 	admission := admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)
+	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
 	background.Go(func() { admission.WatchForPauses(links) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})
 	if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {

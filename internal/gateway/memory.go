@@ -13,8 +13,8 @@ import (
 const (
 	// baseMemory is what a gateway aims to stay under, apart from its buffers.
 	baseMemory = 352 << 20
-	// garbagePercent is GOGC. A collection takes a quarter of a thread for a quarter of a second, which every
-	// transaction of that moment feels. So under load they come as seldom as the aim allows. See journal/keyed-path.md.
+	// garbagePercent is GOGC. Every transaction feels a collection, so under load they
+	// come as seldom as the aim allows. See journal/keyed-path.md.
 	garbagePercent = 800
 	memoryEvery    = 250 * time.Millisecond
 	// A gateway is quiet once it has allocated under quietBytes in each of quietChecks in a row.
@@ -41,6 +41,7 @@ func limitMemory(ctx context.Context, aim uint64) {
 		{Name: "/memory/classes/metadata/other:bytes"},
 	}
 	var lull lull
+	var collector collector
 	ticker := time.NewTicker(memoryEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -54,6 +55,7 @@ func limitMemory(ctx context.Context, aim uint64) {
 		if lull.begins() {
 			debug.FreeOSMemory()
 		}
+		collector.collectIfDue()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

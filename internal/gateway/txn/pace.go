@@ -14,7 +14,10 @@ const (
 // pace holds a large result back while short transactions need the processors.
 // A transaction that has written is let be, since others may wait for its locks.
 func (r *Run) pace(bytes int) {
-	if r.moved += int64(bytes); r.moved <= unpaced || r.txn.core.Wrote() {
+	if r.moved += int64(bytes); r.moved <= unpaced {
+		return
+	}
+	if r.txn.streamed = true; r.txn.core.Wrote() {
 		return
 	}
 	now := time.Now()

@@ -19,7 +19,7 @@ func (t *Txn) waited(w trace.Wait, shard int, since time.Time) {
 func (t *Txn) Account(took, idle time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.large {
+	if !t.large && !t.streamed {
 		meter.Waits.Add(&t.path, took, idle)
 	}
 	t.resetPath()
@@ -28,5 +28,5 @@ func (t *Txn) Account(took, idle time.Duration) {
 // resetPath needs t.mu.
 func (t *Txn) resetPath() {
 	t.path.Reset()
-	t.large = false
+	t.large, t.streamed = false, false
 }

@@ -71,6 +71,8 @@ type Txn struct {
 	// active has the Runs with results still on shards or unsent.
 	active []*Run
 	reuse  reuse
+	// streamed says that the transaction has had a large result, whether or not that was expected.
+	streamed bool
 	// resume is set from Idle until Resume.
 	resume func()
 

@@ -20,7 +20,7 @@ func (t *Trace) print(out io.Writer) {
 	if t.Waits != nil {
 		t.printTable(out)
 	}
-	if late := blame(t.Waits, func(w Wait) string { return w.Gateway }); late != "" {
+	if late := blame(t.Waits, gatewayOf); late != "" {
 		fmt.Fprintf(out, "late by gateway: %s\nlate by shard: %s\n", late, blame(t.Waits, shardOf))
 	}
 	bySecond := map[int][]Wait{}
@@ -31,7 +31,7 @@ func (t *Trace) print(out io.Writer) {
 	seconds := slices.SortedFunc(maps.Keys(bySecond), func(a, b int) int { return cmp.Or(cmp.Compare(count(b), count(a)), a-b) })
 	for _, second := range slices.Sorted(slices.Values(seconds[:min(len(seconds), worstSeconds)])) {
 		waits := bySecond[second]
-		fmt.Fprintf(out, "late by %d s: %s; %s\n", second, blame(waits, func(w Wait) string { return w.Name }), blame(waits, shardOf))
+		fmt.Fprintf(out, "late by %d s: %s; %s; %s\n", second, blame(waits, func(w Wait) string { return w.Name }), blame(waits, shardOf), blame(waits, gatewayOf))
 	}
 	for _, e := range t.Events {
 		fmt.Fprintf(out, "event at %.3f s: %s\n", e.At, e.What)
@@ -72,6 +72,8 @@ func sum(waits []Wait, matches func(Wait) bool) (total Wait) {
 	}
 	return total
 }
+
+func gatewayOf(w Wait) string { return w.Gateway }
 
 func shardOf(w Wait) string {
 	if w.Shard == "" {
