@@ -46,6 +46,11 @@ An owner under `FORCE ROW LEVEL SECURITY` would not see all rows, and nothing ou
 
 `SET id = id + 1` gives notes from 1 to 2 and from 2 to 3. Applied page by page, a child could follow both. And a trigger that an action fires could fetch from the open cursor of notes. So actions are held, up to 64 MiB.
 
+## What went wrong
+
+- **An upgrade left pending keys unwatched.** Earlier releases refused writes under a key between a plain and a distributed table. It now counted as crossing shards, so the refusal went, but only DDL made its triggers. A parent's deletion then left orphans. Reading the upgrade found it, and `TestAnUpgradeEnforcesAKeyThatWasPending` shows it.
+- **A child that moves** is deleted and inserted, and so makes a note although no referring column is set. The planner did not expect one, which the guard would have turned into 0A000.
+
 ## What is checked
 
 `test/sql` compares actions, deferral and DDL with PostgreSQL, and `test/differential` generates them. `test/globalkeys` races parents with children. `sluice verify` counts orphans in snapshots under faults, with a child that takes no lock as its planted bug.

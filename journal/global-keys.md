@@ -96,6 +96,7 @@ For exclusion, locking the equal parts and searching all shards would make all b
 - **Hidden tables in a closed schema** broke the usual query for sizes over `pg_tables`, in every cluster. Only functions are there now.
 - **Entries counted as locks of the user's table.** Any `DELETE ... WHERE id = 2` then seemed to free them all, and restarted unrelated inserts.
 - **Event triggers** ran for each hidden command. Without them, truncating 300 partitions fell from 94 s to 43 s, against 2 s with no global key, on an overloaded machine. The rest of that cost of a build is not explained. `TRUNCATE` now only empties the entries.
+- **The reaper crashed its gateway** when it ended the key of a builder that had died. It had never run DDL before, and has neither a statement nor a catalog.
 - **All keys were claimed at once.** Two inserts with the same values in two keys deadlocked in 39 of 500 races. Each key now takes its own round trip.
 - **A build made its DDL concern every table**, and restarted transactions that never used this one.
 

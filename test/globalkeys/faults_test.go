@@ -157,3 +157,25 @@ func TestAConcurrentBuildMissesNoRowThatMoves(t *testing.T) {
 	s.Want("0", "SELECT count(*) FROM pg_trigger WHERE tgname ~ 'filling$'")
 	s.audit()
 }
+
+func TestAKeyWhoseBuilderHasDiedRejectsNoRows(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2})
+	other := s.cluster.Session(t, 1)
+	other.RunEach("CREATE TABLE big AS SELECT g AS k, g AS v FROM generate_series(1, 150000) g", "SELECT create_distributed_table('big', 'k')",
+		"CREATE FUNCTION size_of(c int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM members WHERE club = c'")
+	var builder sync.WaitGroup
+	builder.Go(func() {
+		if _, err := s.Try("CREATE UNIQUE INDEX CONCURRENTLY ON big (v)"); err == nil {
+			t.Error("the build has outrun the test")
+		}
+	})
+	const triggers = "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'big'::regclass"
+	other.Await("5", triggers)
+	testcluster.Check(t, s.cluster.Kill("gateway-0"))
+	builder.Wait()
+	other.Await("0", triggers)
+	for shard := range 2 {
+		s.superuser(shard).Await("0", "SELECT count(*) FROM sluice.scaffolds")
+	}
+	other.RunEach("INSERT INTO big SELECT g, 1 FROM generate_series(1, 9) g")
+}

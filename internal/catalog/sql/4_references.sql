@@ -33,6 +33,7 @@ BEGIN
   EXECUTE statement INTO found USING subjects;
   RETURN found;
 END $$;
+REVOKE EXECUTE ON FUNCTION pg_sluice.runner FROM PUBLIC;
 
 -- The copies are written straight to pg_proc, so that they keep no role from being dropped.
 CREATE FUNCTION sluice.make_runners() RETURNS void LANGUAGE plpgsql AS $$

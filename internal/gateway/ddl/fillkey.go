@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -53,6 +55,7 @@ func fillingKey(cat *catalog.Catalog, table uint32) catalog.TableKey {
 
 // markFilling makes a scaffold the table's only Filling key, under the name that it is to get. With no scaffold, it leaves none.
 func (c *change) markFilling(table uint32, scaffold, name string) error {
+	c.Tree = &pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: new(pg.IndexStmt)}} // the reaper has no statement
 	if err := c.lock(); err != nil {
 		return err
 	}

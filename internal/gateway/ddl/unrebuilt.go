@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -78,7 +79,7 @@ func (r *Runner) mirror(ctx context.Context, clock *oracle.Client, shard int, in
 // ownChange begins work that no client has asked for.
 func (r *Runner) ownChange(ctx context.Context, clock *oracle.Client) (*change, error) {
 	now, err := clock.Tick(ctx)
-	c := &change{runner: r, before: catalog.New(0, 1, catalog.Contents{})}
+	c := &change{runner: r, before: catalog.New(0, 1, catalog.Contents{Prover: confine.Prover{}})}
 	c.Options.ID.Issued = uint32(now.Elapsed() / time.Second)
 	return c, err
 }
