@@ -24,6 +24,19 @@ The runtime does not say when it is about to collect, so the gateway starts each
 
 Less garbage would make cycles rarer still. A statement leaves about 950 bytes in 9 objects, half of them the streams and calls of its attempt. Late messages from a shard still point to those, so using them again risks giving one transaction another's answer, for about 2% of a gateway's time. That was not built.
 
+## A large result did the same
+
+A session that sent a large result called `runtime.Gosched` after each 256 KiB, to let others go first. That lets only those go which are ready already, and not those whose input waits in a socket. While rows come from the shards the session waits for them often enough. But rows that were fetched ahead for a slow reader are all at hand.
+
+`socket.Yield` now waits for an event counter that it has just written, and so passes through the poller. A reader stalled for 3 or 4 s, and then took 280 MB at full speed, beside the probe:
+
+| | The probe's median, ms | The result's MB a second |
+| --- | --- | --- |
+| `runtime.Gosched` | 10.0, 11.1, 10.7, 10.3, 9.9, 0.2 | 611, 781, 798, 674, 700, 597 |
+| `socket.Yield` | 0.6, 0.7, 0.6, 0.6 | 708, 554, 579, 537 |
+
+The one run at 0.2 ms had a ninetieth percentile of 11 ms. With no stall, both sent 310 to 490 MB a second, and the probe's median was 0.1 ms.
+
 ## Huge pages are gone
 
 Package `hugepages` moved the heap onto pages of 2 MiB with `MADV_COLLAPSE`. That call has other processors drain their page lists, and waits for them. In 18 s of a young gateway, 163 calls took over half a millisecond, 894 ms together and 33 ms at worst, under a tracer. Go does not know that the call blocks, and takes the thread's work away only after 10 to 20 ms.

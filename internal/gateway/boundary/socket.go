@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/sluicedb/sluice/internal/cores"
+	sockets "github.com/sluicedb/sluice/internal/socket"
 )
 
 const (
@@ -69,24 +68,13 @@ func (s *socket) awaitRoom() (waited bool) {
 	return waited
 }
 
-// turnstile holds those that are giving way.
-var turnstile = make(chan struct{}, cores.MaxThreads)
-
-// giveWay lets every goroutine that is ready run first. Go has no priorities, so thousands of large
-// results that are all ready would make everything else wait seconds. Here they wait apart from the rest.
-func giveWay() {
-	turnstile <- struct{}{}
-	runtime.Gosched()
-	<-turnstile
-}
-
 func (s *socket) sendAll(q *Queue) {
 	if q.Len() < streamBytes {
 		s.streamed = 0
 	}
 	for s.err == nil && q.Len() > 0 {
 		if q.startsOnDisk() && s.awaitRoom() || s.streamed > turnBytes {
-			giveWay()
+			sockets.Yield() // Go has no priorities
 			s.streamed = 0
 		}
 		before := q.Len()
