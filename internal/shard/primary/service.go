@@ -10,6 +10,7 @@ package primary
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,10 @@ const (
 	DefaultRetention   = 24 * time.Hour
 	DefaultMaxBackends = 128
 )
+
+// ballast is never touched, and gives a primary that much more room for garbage. Each collection takes
+// 10 ms of the processor that its backends share, however little is live. See journal/node-cost.md.
+const ballast = 32 << 20
 
 // Config is what a Service needs for all its terms.
 type Config struct {
@@ -133,6 +138,7 @@ func (s *Service) Serve(ctx context.Context, number Term) error {
 		return err
 	}
 	defer cores.Gather(s.config.Shard)()
+	defer runtime.KeepAlive(make([]byte, ballast))
 	s.serving.Store(t)
 	t.Ready()
 	<-ctx.Done()
