@@ -44,5 +44,6 @@ func (j *job) ranOn(pid int) bool {
 func (b *branch) blame() {
 	f := core.Failure{Kind: shardwire.Unknown, Err: sqlerr.New(sqlerr.CodeCrashed, "the statement's backend has died")}
 	done := f.Done()
+	done.Stands = true // the term is over, so a gateway that waited for its proof would drop the answer
 	b.stream.SendLast(&done)
 }
