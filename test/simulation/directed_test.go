@@ -39,6 +39,7 @@ var directions = []direction{
 		s.run(5, readerGateway, attempt.ReadCommitted, s.do(read, account(0)))
 		s.run(50, successorGateway, attempt.RepeatableRead, s.do(update, account(0)))
 		s.run(100, readerGateway, attempt.ReadCommitted, s.do(read, account(0)))
+		s.run(110, readerGateway, attempt.ReadCommitted, s.do(read, account(0)))
 	}},
 	{"an update is delayed, finds no row, and is dated by a later clock", []int{1}, func(s *stage) {
 		s.delay(readerGateway, 0, 300)
@@ -172,6 +173,7 @@ func (d direction) setUp(w *world) {
 	const us = time.Microsecond
 	w.faults.over = true
 	w.shape = shape{shards: 2, keys: 3, backends: 64, clients: 3, network: 100 * us, work: 50 * us, disk: 50 * us, wakeUp: us, thinking: 10 * us, late: 1}
+	w.shape.beatless = oneOf(w, 0, 0.5, 1)
 	for shard := range w.shape.shards {
 		w.load(shard, func(key int) bool { return slices.Contains(d.accounts, key) })
 	}
@@ -195,7 +197,7 @@ func TestDirectedSchedulesKeepEveryPromise(t *testing.T) {
 	if *onlySeed != 0 {
 		first, last, trace = *onlySeed, *onlySeed, os.Stdout
 	}
-	for _, d := range slices.Concat(directions, lockDirections) {
+	for _, d := range slices.Concat(directions, beatDirections, lockDirections) {
 		t.Run(d.name, func(t *testing.T) {
 			for seed := first; seed <= last && !t.Failed(); seed++ {
 				for c, what := range play(seed, trace, d.setUp).violations {

@@ -28,7 +28,13 @@ type gateway struct {
 func (w *world) newGateway() *gateway {
 	g := &gateway{links: make([]*conn, w.shape.shards), schema: 1, clock: timestamp.Timestamp{Tick: w.lastTick}}
 	g.beats = w.newBeater(&g.process)
-	g.beats.keeper = proof.NewKeeper(g.beats.askBeat, func() time.Duration { return w.now })
+	askBeat := func() uint64 {
+		if w.chance(w.shape.beatless) {
+			return 0
+		}
+		return g.beats.askBeat()
+	}
+	g.beats.keeper = proof.NewKeeper(askBeat, func() time.Duration { return w.now })
 	g.beats.askBeat()
 	return g
 }

@@ -24,6 +24,8 @@ type metaNode struct {
 	post beat.Post
 	// stoppedAt, unless zero, is what its clock shows for good.
 	stoppedAt time.Duration
+	// deafUntil loses the questions that come sooner.
+	deafUntil time.Duration
 }
 
 // oracle is the meta nodes. Holder has the latest epoch.
@@ -52,13 +54,13 @@ func (w *world) elect(m *metaNode, first uint64, voters ...*metaNode) {
 	}
 }
 
-// deposeOracle has the other two meta nodes elect one of themselves. The old holder never hears of it.
-func (w *world) deposeOracle() {
+// deposeOracle has the other two meta nodes elect one of themselves. The old holder is cut off for a while, and never hears of it.
+func (w *world) deposeOracle(cutOff time.Duration) {
 	old := w.holder
 	others := slices.DeleteFunc(slices.Clone(w.metas), func(m *metaNode) bool { return m == old })
 	ceiling := old.post.Tenure.Reading(w.now) + uint64(time.Second.Microseconds())
 	old.post.Tenure.Raise(ceiling)
-	old.stoppedAt = w.now
+	old.stoppedAt, old.deafUntil = w.now, w.now+cutOff
 	w.elect(oneOf(w, others...), ceiling, others...)
 	w.logf("FAULT the oracle moves from %s, whose clock stops, to %s", old.post.Name, w.holder.post.Name)
 }
@@ -132,6 +134,9 @@ func (b *beater) poll() {
 func (b *beater) ask(m *metaNode, q beat.Question) {
 	b.after(&m.process, b.about(b.shape.network), func() {
 		now := b.now
+		if now < m.deafUntil {
+			return
+		}
 		if m.stoppedAt != 0 {
 			now = m.stoppedAt
 		}

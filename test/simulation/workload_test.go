@@ -20,6 +20,8 @@ type shape struct {
 	jitter, streaming, late, meddling, faultRate float64
 	// lapses is the chance that a transaction loses locks while its client thinks.
 	lapses float64
+	// beatless is the chance that a Request asks for its own round, as it does while the oracle is late.
+	beatless float64
 	// calm has no faults, no long delays and backends to spare.
 	calm      bool
 	levels    []attempt.Level
@@ -35,6 +37,7 @@ func (w *world) chooseShape() shape {
 		epoch: oneOf(w, 0, ms, 4*ms), gap: oneOf(w, 0, 0, 0, ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004), lapses: oneOf(w, 0.05, 0.05, 0.4),
+		beatless: oneOf(w, 0, 0, 0, 0.3, 1),
 	}
 	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
 	if s.calm = w.chance(0.2); s.calm {
