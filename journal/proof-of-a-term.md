@@ -47,7 +47,7 @@ A request that waits for nothing has one round, as before, and other keys' commi
 
 In 40 s of the main job, on 4 shards of 3 with 200 sessions, 1,152 of 505,000 passages through the outbox needed a later round: 0.23%. I did not time it.
 
-A proof that comes from elsewhere than the standbys can replace `Config.AskRound`. It must return a round that covers all the ticks heard so far, and that may be an old one. It must then prove the request's arrival some other way.
+[The beat](beat.md) has since made an old round cover later ticks, and proves the request's arrival at the gateway.
 
 ## May a deposed primary grant a lock?
 
