@@ -10,6 +10,8 @@
 
 The answer is sent when the term drops its branches, and not through the core: the term's end races with the core's answer, and a lost blame costs another primary.
 
+The [beat](../beat.md) then lost it twice, on a crowded machine. A gateway holds answers until their term is proved, which a term that has just begun and ended never is. So the blame is marked as needing no proof, and the last words of a dying backend are not sent ahead of it.
+
 Temporary files are limited to a quarter of the free space, renewed as that changes. The limit is for each process, so a parallel statement can take three quarters. A snapshot holder that finds the disk full no longer ends the term.
 
 **Left open.** The log does not name a parallel worker's leader, so the node notes workers when it looks at a slow statement, every 100 ms. One that dies sooner is blamed on nobody. Five large sorts at once can still fill a disk.

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -33,6 +35,11 @@ func (b *branch) lookForCrash(err error) {
 	if b.job.ranOn(firstDead) {
 		t.end(errCrashed)
 	}
+}
+
+// isFarewell reports whether a notice is that of a backend which exits because PostgreSQL is going down.
+func isFarewell(notice pgwire.Message) bool {
+	return bytes.Contains(notice, []byte("\x00Rquickdie\x00"))
 }
 
 // ranOn reports whether a process was at work for the Job.

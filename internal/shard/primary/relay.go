@@ -121,6 +121,11 @@ func (x *relay) users(position int, m pgwire.Message) {
 		}
 	case 'D', 'd', 't', 'H', 'c':
 	case 'N':
+		if isFarewell(m) { // rows that wait for a proof would keep any blame from the gateway
+			x.dropping = true
+			x.rows.free()
+			return
+		}
 		// Debugging settings could print the token among a statement's parameters.
 		if s.Options&shardwire.Privileged != 0 {
 			notice := sqlerr.Decode(m.Body())
