@@ -18,6 +18,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [late-lock-trial](late-lock-trial.patch), which misses code's locks | 55ffa9f | [table-locks](../table-locks.md) |
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
+| [node-turns](node-turns.patch) | 84de53f0 | [node-cost](../node-cost.md) |
 | [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |
