@@ -31,6 +31,18 @@ A member is **busy** once its WAL has grown by 16 KiB in each of four pulses in 
 
 These only find damage that nobody has met, since the [guard](page-guard.md) judges each read and [each removal](missing-files.md). So a member without the guard is never busy. Nor does the scrub's first round give way, from which pages get their bounds, or a pass that a copy waits for.
 
+### What it gains
+
+On an idle machine of 32 AMD EPYC cores: 8 shards of 3 on ten cores, `--scale 0.03`, 2,500 sessions at 14,000 statements a second for 30 s, with the files in memory. The two builds took turns. An unguarded cluster ran beside each as a control, since it is never busy.
+
+| | Never busy | Its control | Giving way | Its control |
+| --- | --- | --- | --- | --- |
+| CPU, µs a statement | 534; 534; 530 | 532; 537; 524 | 520; 524; 511 | 520; 529; 517 |
+| Multi-shard median, ms | 13.4; 12.9; 12.2 | 14.2; 13.8; 11.4 | 10.9; 11.0; 9.6 | 12.0; 12.7; 11.1 |
+| Multi-shard p99, ms | 70; 67; 86 | 88; 93; 67 | 78; 53; 43 | 77; 80; 62 |
+
+The control gained too, so of the 2.7% only about 1% is sure, which is less than the samples had promised. The median fell by about a tenth against its control. The p99's gain is within the noise. Runs of minutes at `--scale 0.125` were not made.
+
 ## Standbys made new WAL segments a third of the time
 
 The log of that long run showed it. In each cycle a primary recycled all 67 segments, and a standby removed 22 or 23 and had to make as many anew. Those are sparse files, whose every flush allocates blocks. On ext4, a flush of 4,000 bytes took 522 and 596 µs at the median there, against 245 and 251 in a recycled segment, and twice as long at the p90 and p99 too. Each commit waits for such a flush.

@@ -39,7 +39,7 @@ How is a page checked before PostgreSQL uses it? [Page bounds](page-bounds.md) s
 
 ## Cost
 
-The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and not shown where it fits. The first figures here are from before [the calls were made cheaper](#making-the-calls-cheaper).
+The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and met where it fits. The first figures here are from before [the calls were made cheaper](#making-the-calls-cheaper).
 
 [cost.sh](page-guard/cost.sh) ran with the guard off and on in turn, on an idle virtual machine of 32 AMD EPYC cores, with PostgreSQL 15. Servers had 10 cores, and the files were in memory, so no disk's delay hides anything. Both sides keep the bounds, whose own cost is therefore left out. The guard still started a goroutine for each call then.
 
@@ -109,7 +109,9 @@ All together, in three alternating runs on the idle machine, with 32 MB of buffe
 | 60,000 scattered inserts | 0.38 to 0.54 | 3.9; 3.4; 3.7 | 2.7; 2.4; 2.6 |
 | New queries over 100 partitions | 1.4 to 1.5 | 5.6; 5.7; 5.6 | 5.4; 5.6; 5.4 |
 
-**The aim is still missed.** With data four times the buffers, the closed loop loses 24% where it lost 32%, and a statement at 7,000/s costs 12% more than unguarded. What is left has a flat profile: about eight system calls and two switches of process for each stopped call. Only a check within the backend would close the gap.
+With the data inside the buffers, at 14,000 statements a second, the guard's cost is now [within the noise](background-work.md#what-it-gains): 534, 534 and 530 µs a statement, against 532, 537 and 524 beside it. Both sides keep the bounds.
+
+**The aim is still missed beyond the buffers.** With data four times the buffers, the closed loop loses 24% where it lost 32%, and a statement at 7,000/s costs 12% more than unguarded. What is left has a flat profile: about eight system calls and two switches of process for each stopped call. Only a check within the backend would close the gap.
 
 ## What it does not see
 
