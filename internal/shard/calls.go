@@ -41,8 +41,11 @@ type Status struct {
 	State string `json:"state"`
 	// Primary means that the member serves the shard.
 	Primary bool `json:"primary"`
-	// CaughtUp means that the member counts toward an election.
+	// CaughtUp means that the member counts toward an election, and is not so far behind that a failover would wait long for it.
 	CaughtUp bool `json:"caught_up"`
+	// LagBytes is how much of its primary's WAL a standby has not replayed, and LagSeconds the age of the oldest of that.
+	LagBytes   uint64  `json:"lag_bytes"`
+	LagSeconds float64 `json:"lag_seconds"`
 	// Unsound means that the member could not serve as it is, and Problem says why.
 	Unsound bool `json:"unsound,omitempty"`
 	// Isolated means that it has long been out of touch: as a primary with both standbys, else with any primary.
@@ -94,6 +97,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodTrial, n.answerTrial)
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
+	link.HandleCall(mux, methodLag, n.answerLag)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)
 	n.service.Register(mux)
@@ -127,6 +131,10 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status.PageGuard, status.PageGuardReason = n.postgres.Guard()
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
+	status.LagBytes, status.LagSeconds = n.lag.Bytes, n.lag.Time.Seconds()
+	if problem := lagging(n.lag); problem != "" {
+		status.CaughtUp, status.Problem = false, cmp.Or(status.Problem, problem)
+	}
 	if n.collation != "" && status.Problem == "" && !status.Primary {
 		status.Problem = "it would rebuild indexes before it served: " + n.collation
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
 )
 
 const (
@@ -73,6 +74,8 @@ type node struct {
 	changed chan struct{} // closed when status changes
 	cancel  context.CancelCauseFunc
 	problem string
+	// lag is zero unless this member follows.
+	lag replicate.Lag
 	// unsound is why the last task failed, if trying again would not help.
 	unsound error
 	// failedTerms counts the terms in a row that this member won and could not serve.
@@ -291,7 +294,7 @@ func (n *node) handle(event election.Event) {
 			n.problem = ""
 		}
 		n.status = status
-		observeStatus(status)
+		observeStatus(status, n.lag)
 		close(n.changed)
 		n.changed = make(chan struct{})
 	}

@@ -35,6 +35,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
+	asking.Go(func() { n.watchLag(ctx, task.Leader, slot) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {

@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs, but does not do its part."
           description: Its /readyz says why. A member that is copying a large shard needs time.
+      - alert: SluiceStandbyLags
+        expr: sluice_member_lag_seconds > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is far behind its primary, and a failover may have to wait for it."
+          description: Look for a slow disk, a slow link or too few processors on that machine.
       - alert: SluiceRepeatedFailovers
         expr: max by (shard) (delta(sluice_member_term[15m]) * on (instance) group_left (shard) sluice_member_info) > 3
         labels: {severity: warning}

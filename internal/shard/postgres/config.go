@@ -63,7 +63,7 @@ var fixed = map[string]string{
 	"hot_standby_feedback":         "off",
 	"recovery_target_timeline":     "latest",
 	"max_wal_senders":              "10",
-	"max_replication_slots":        "10",
+	"max_replication_slots":        "16",
 	"wal_receiver_status_interval": "1s",
 	"wal_retrieve_retry_interval":  "50ms",
 	"hba_file":                     inherited + accessFile,

@@ -97,6 +97,8 @@ const (
 	batchTime = 25 * time.Millisecond
 	// busyBytes is the least WAL in a round that is worth the round's own queries.
 	busyBytes = 8 << 10
+	// bulkBytes in a round, or waiting for replay, are too much for a rest.
+	bulkBytes = 16 << 20
 	// answerTime is how long the standby may take over one of those queries.
 	answerTime = 5 * time.Second
 )
@@ -153,8 +155,10 @@ func (b *batches) run(ctx context.Context) {
 		b.replayed(replayed)
 		// A pause in the first round would hold up the change of timeline that a new primary waits for.
 		busy := before != 0 && received >= before+busyBytes
+		// A bulk write's messages are few and large, and its writer waits for replay.
+		bulk := received >= min(before, replayed)+bulkBytes
 		before = received
-		if !busy {
+		if !busy || bulk {
 			alarm.Sleep(ctx, 2*alarm.Period)
 			continue
 		}

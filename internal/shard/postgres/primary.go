@@ -119,6 +119,9 @@ func (s *Server) Admit(ctx context.Context, slot Slot) (wal.LSN, error) {
 func (s *Server) Reserve(ctx context.Context, member int, term uint64) error {
 	s.slots.Lock()
 	defer s.slots.Unlock()
+	if log, err := s.logOf(term); err == nil {
+		log.Expect(member)
+	}
 	_, err := s.onSlots(ctx, Slot{Member: member, Term: term}, `
 		IF NOT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, family)) THEN
 			PERFORM pg_create_physical_replication_slot(wanted, true);

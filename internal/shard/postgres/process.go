@@ -17,6 +17,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/guard"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
@@ -64,6 +65,8 @@ type process struct {
 	checked, pagesChecked bool
 	// followed means that it has been given a primary.
 	followed bool
+	// keptFrom is where it has last moved the laggardSlot as a standby.
+	keptFrom *wal.LSN
 	// search is nil in a scratch server.
 	*search
 	hasChecksums bool

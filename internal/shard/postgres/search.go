@@ -229,6 +229,10 @@ func (t *search) SecureWAL(ctx context.Context) (err error) {
 
 // KeepWAL implements damage.Server. A standby's slot moves only as far as it has replayed.
 func (t *search) KeepWAL(ctx context.Context, from wal.LSN) error {
+	return t.keepWAL(ctx, trackerSlot, from)
+}
+
+func (t *search) keepWAL(ctx context.Context, slot string, from wal.LSN) error {
 	p := t.process.Load()
 	if p == nil {
 		return errNotRunning
@@ -243,7 +247,7 @@ func (t *search) KeepWAL(ctx context.Context, from wal.LSN) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = query(ctx, conn, keepFrom(trackerSlot, from))
+	_, err = query(ctx, conn, keepFrom(slot, from))
 	return err
 }
 

@@ -204,11 +204,11 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 const slotDir = dataDir + "/pg_replslot"
 
 // dropSlotFiles removes the slots of an earlier term, which would hold WAL back and admit its standbys.
-// The tracker's stays, since a long replay may pass a restartpoint before it can be followed.
+// The tracker's stays, since a long replay may pass a restartpoint before it can be followed. So does the laggards'.
 func (s *Server) dropSlotFiles() error {
 	entries, err := s.list(slotDir)
 	for _, entry := range entries {
-		if entry.Name() != trackerSlot {
+		if entry.Name() != trackerSlot && entry.Name() != laggardSlot {
 			err = errors.Join(err, s.root.RemoveAll(slotDir+"/"+entry.Name()))
 		}
 	}

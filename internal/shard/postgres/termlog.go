@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,8 +25,9 @@ type termLog struct {
 	stream  *replicate.Stream
 	dir     *os.File
 	tracker *damage.Tracker
-	// Flushes have a connection to themselves, since replies wait for them.
-	flusher, tender keptConn
+	// Flushes and the looks for bulk writers have connections to themselves, since replies wait for both.
+	flusher, looker, tender keptConn
+	writers                 atomic.Pointer[writers]
 }
 
 // Log returns the Stream of the term for which PostgreSQL has been promoted, or nil.
@@ -49,7 +51,7 @@ func (s *Server) openLog(history wal.History) error {
 	if err != nil {
 		return err
 	}
-	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, tender: keptConn{server: s}}
+	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, looker: keptConn{server: s}, tender: keptConn{server: s}}
 	log.tracker = s.latest.Load().tracker
 	log.tracker.Lead(history)
 	log.stream, err = replicate.Start(replicate.Config{
@@ -68,6 +70,7 @@ func (s *Server) closeLog() {
 		log.stream.Close()
 		s.wrote.Store(&wal.Position{Timeline: log.term, LSN: log.stream.Written()})
 		log.flusher.close()
+		log.looker.close()
 		log.tender.close()
 		_ = log.dir.Close()
 	}
@@ -174,25 +177,33 @@ type keptConn struct {
 
 // position runs statements on the primary of a term, and returns how far its log is flushed after them.
 func (k *keptConn) position(ctx context.Context, term uint64, statements string) (wal.LSN, error) {
+	row, err := k.query(ctx, term, statements+"SELECT pg_current_wal_flush_lsn()")
+	if err != nil {
+		return 0, err
+	}
+	return wal.ParseLSN(row[0])
+}
+
+// query runs SQL on the primary of a term.
+func (k *keptConn) query(ctx context.Context, term uint64, sql string) ([]string, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.conn == nil || k.conn.IsClosed() {
 		conn, err := k.server.connect(ctx, "")
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		// The term's Stream ends before any later PostgreSQL starts.
 		if _, err := k.server.logOf(term); err != nil {
-			return 0, errors.Join(err, conn.Close(ctx))
+			return nil, errors.Join(err, conn.Close(ctx))
 		}
 		k.conn = conn
 	}
-	row, err := query(ctx, k.conn, statements+"SELECT pg_current_wal_flush_lsn()")
+	row, err := query(ctx, k.conn, sql)
 	if err != nil {
 		_ = k.conn.Close(ctx) // it may be within a failed transaction
-		return 0, err
 	}
-	return wal.ParseLSN(row[0])
+	return row, err
 }
 
 func (k *keptConn) close() {

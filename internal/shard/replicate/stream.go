@@ -30,6 +30,12 @@ type Primary interface {
 	Release(ctx context.Context, member int, upTo wal.LSN) error
 	// Abandon keeps no more WAL for a member, if it still needs any from before a position.
 	Abandon(ctx context.Context, member int, before wal.LSN) error
+	// Keep holds on to the WAL from a position on, also for later terms.
+	Keep(ctx context.Context, from wal.LSN) error
+	// FindWriters returns the end of the log, flushed or not, and notes who may be writing it.
+	FindWriters(context.Context) (wal.LSN, error)
+	// HoldWriters keeps those that write in bulk from running for a time, and reports whether there were any.
+	HoldWriters(context.Context, time.Duration) bool
 	// Needs is that of a wal.Log.
 	Needs(wal.LSN) bool
 	// Hears reports whether a member's node is there.
@@ -71,6 +77,9 @@ type Stream struct {
 	schedule schedule
 	ringsAt  time.Duration
 	places   [members]place
+	// expected marks the other members, and needed is the oldest WAL that one of them lacks.
+	expected [members]bool
+	needed   wal.LSN
 	// changed, if not nil, is closed when anything that await looks at changes.
 	changed chan struct{}
 	// flushesAsked numbers the calls that need a flush begun after them, and flushesDone is the last that got one.
@@ -79,9 +88,10 @@ type Stream struct {
 
 // place is what a Stream holds for one member.
 type place struct {
-	slot   string
-	sender *sender // nil unless attached
-	watch  watch
+	slot    string
+	sender  *sender // nil unless attached
+	watch   watch
+	backlog backlog
 	// since is where the log ended when the term began, or the member was admitted. Its slot may hold older WAL.
 	since wal.LSN
 	// leftBehind says that its connection broke when it was far behind. It then has a moment to connect again.
@@ -94,13 +104,20 @@ func Start(config Config) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
+	probes, err := alarm.New()
+	if err != nil {
+		timer.Close()
+		return nil, err
+	}
 	s := &Stream{config: config, timer: timer, ringsAt: never, flushes: make(chan struct{}, 1), segments: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.schedule.alone, s.schedule.gate = config.Alone, config.Floor.Open(config.History)
+	context.AfterFunc(s.ctx, probes.Close)
 	go s.keepTime()
 	go s.flush()
 	if !config.Alone {
 		go s.tend()
+		go s.paceWriters(probes)
 	}
 	return s, nil
 }

@@ -4,22 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// bulkPause is the time between two looks at a log that grows fast with no commit.
-const bulkPause = 20 * time.Millisecond
-
 // tend does the slow work: it finds WAL that no commit has told of, judges the standbys, and lets old WAL go.
 func (s *Stream) tend() {
 	var released [members]wal.LSN
-	var soon <-chan time.Time
 	for pulse := alarm.Pulse(); ; {
 		select {
-		case <-soon:
 		case <-s.segments:
 		case <-pulse:
 			pulse = alarm.Pulse()
@@ -27,13 +21,8 @@ func (s *Stream) tend() {
 		case <-s.ctx.Done():
 			return
 		}
-		s.release(&released)
-		known := s.Written()
-		// A bulk write's WAL must leave as it comes, or its commit and all after it would wait for the lot.
-		soon = nil
-		if flushed, err := s.poll(s.ctx); err == nil && flushed >= known+lazyBytes/4 {
-			soon = time.After(bulkPause)
-		}
+		s.keep(s.release(&released))
+		_, _ = s.poll(s.ctx) // the next pulse tries again
 	}
 }
 
@@ -54,6 +43,9 @@ func (s *Stream) examine() {
 	}
 	s.change(func() {
 		for i, k := range s.schedule.standbys {
+			if s.places[i].slot != "" {
+				s.places[i].backlog.note(alarm.Now(), s.schedule.flushed, k.Replayed)
+			}
 			if s.places[i].watch.examine(k) {
 				s.flushesAsked++
 			}
@@ -66,25 +58,41 @@ func (s *Stream) examine() {
 }
 
 // release keeps all the WAL that an attached standby lacks, and gives up on a member that is away and far behind.
-func (s *Stream) release(released *[members]wal.LSN) {
+// It returns where what each member needs begins.
+func (s *Stream) release(released *[members]wal.LSN) (needs [members]wal.LSN) {
 	s.mu.Lock()
 	now, places := s.schedule, s.places
 	s.mu.Unlock()
 	kept := wal.LSN(s.config.KeptBytes)
 	for i, k := range now.standbys {
-		act, position := s.config.Primary.Release, k.Flushed
+		act, position, need := s.config.Primary.Release, k.Flushed, k.Flushed
+		// Over many short terms, what is kept for a member that stays away must not add up.
+		if places[i].slot == "" {
+			need = now.flushed - min(kept, now.flushed)
+		}
+		needs[i] = need
 		away := !k.attached && (!places[i].leftBehind || places[i].watch.receiving >= awayPulses)
 		if away && now.flushed > max(k.Flushed, places[i].since)+kept {
-			act, position = s.config.Primary.Abandon, now.flushed-kept
+			act, position, need = s.config.Primary.Abandon, now.flushed-kept, now.flushed
 		}
-		if position/wal.SegmentSize == released[i]/wal.SegmentSize {
-			continue
+		if position/wal.SegmentSize != released[i]/wal.SegmentSize {
+			if err := act(s.ctx, i, position); err != nil {
+				slog.Debug("cannot let go of old WAL", "error", err) // the next pulse tries again
+				continue
+			}
 		}
-		if err := act(s.ctx, i, position); err != nil {
-			slog.Debug("cannot let go of old WAL", "error", err) // the next pulse tries again
-			continue
-		}
-		released[i] = position
+		released[i], needs[i] = position, need
+	}
+	return needs
+}
+
+// keep moves on the oldest WAL that all members keep, by whole segments.
+func (s *Stream) keep(needs [members]wal.LSN) {
+	s.mu.Lock()
+	before, needed := s.needed, oldestNeeded(s.expected, needs)
+	s.mu.Unlock()
+	if needed -= needed % wal.SegmentSize; needed > before && s.config.Primary.Keep(s.ctx, needed) == nil {
+		s.change(func() { s.needed = needed })
 	}
 }
 
@@ -107,16 +115,23 @@ func (s *Stream) AwaitReplay(ctx context.Context, slot string, target wal.LSN) e
 // Time before the call does not count: a standby that has been cut off made no progress either.
 func (s *Stream) AwaitTrouble(ctx context.Context, slot string) (string, error) {
 	for pulses := 1; ; pulses++ {
-		select {
-		case <-alarm.Pulse():
-		case <-ctx.Done():
-			return "", ctx.Err()
-		case <-s.ctx.Done():
-			return "", ErrEnded
+		if err := s.awaitPulse(ctx); err != nil {
+			return "", err
 		}
 		if trouble, err := s.trouble(slot); trouble != "" && pulses >= stuckPulses || err != nil {
 			return trouble, err
 		}
+	}
+}
+
+func (s *Stream) awaitPulse(ctx context.Context) error {
+	select {
+	case <-alarm.Pulse():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrEnded
 	}
 }
 

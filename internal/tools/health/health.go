@@ -75,14 +75,16 @@ type Node struct {
 
 // Member is what only a shard node has.
 type Member struct {
-	Shard        int    `json:"shard"`
-	Zone         string `json:"zone,omitempty"`
-	Primary      bool   `json:"primary"`
-	CaughtUp     bool   `json:"caught_up"`
-	Term         uint64 `json:"term"`
-	PostgresPID  int    `json:"postgres_pid"`
-	PostgresAddr string `json:"postgres_addr"`
-	InDoubt      int    `json:"in_doubt"`
+	Shard        int     `json:"shard"`
+	Zone         string  `json:"zone,omitempty"`
+	Primary      bool    `json:"primary"`
+	CaughtUp     bool    `json:"caught_up"`
+	LagBytes     uint64  `json:"lag_bytes"`
+	LagSeconds   float64 `json:"lag_seconds"`
+	Term         uint64  `json:"term"`
+	PostgresPID  int     `json:"postgres_pid"`
+	PostgresAddr string  `json:"postgres_addr"`
+	InDoubt      int     `json:"in_doubt"`
 	// Unsound means that the member could not serve as it is.
 	Unsound bool `json:"unsound,omitempty"`
 	// Forming means that a split has yet to give the member's shard any keys.
@@ -156,7 +158,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound && !s.Isolated, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.LagBytes, s.LagSeconds, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
 		}
 	case Meta:
 		var s meta.Status
@@ -246,6 +248,9 @@ func (r Report) Print(w io.Writer) error {
 		}
 		if n.Member != nil && n.Term != 0 {
 			state += fmt.Sprintf(", term %d", n.Term)
+		}
+		if n.Member != nil && n.LagSeconds >= 1 && n.CaughtUp {
+			state += fmt.Sprintf(", %.0f s behind", n.LagSeconds)
 		}
 		if n.Member != nil && n.Zone != "" {
 			state += ", zone " + n.Zone

@@ -1,0 +1,93 @@
+package replicate
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+const (
+	// probeTime is the time between two looks for a bulk write, and lookTime that between two looks at one.
+	probeTime = 50 * time.Millisecond
+	lookTime  = 10 * time.Millisecond
+	// calmLooks end the watch over a bulk write.
+	calmLooks = 10
+	// bulkBytes of WAL in one look are a sign of one.
+	bulkBytes = 256 << 10
+)
+
+// paceWriters has a bulk write's WAL leave as it comes, and holds its writers to the brake's limit.
+func (s *Stream) paceWriters(timer *alarm.Alarm) {
+	files := &Segments{Dir: s.config.Dir, History: s.config.History}
+	defer files.Close()
+	var b brake
+	for timer.Set(alarm.Now() + probeTime); timer.Wait(); timer.Set(alarm.Now() + probeTime) {
+		// No commit tells of a bulk write's WAL, and a look at the files costs less than a query.
+		if limit, flushed := s.limit(&b); flushed > limit || isWritten(files, flushed+leastBacklog/2) {
+			s.watchBulk(&b)
+		}
+	}
+}
+
+func (s *Stream) limit(b *brake) (limit, flushed wal.LSN) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return b.limit(alarm.Now(), &s.schedule), s.schedule.flushed
+}
+
+// isWritten reports whether the page that holds a position is in its file. A recycled file has an earlier address there.
+func isWritten(files *Segments, at wal.LSN) bool {
+	const addressAt = 8
+	var address [8]byte
+	page := at - at%wal.PageSize
+	return files.ReadAt(address[:], page+addressAt) == nil && binary.NativeEndian.Uint64(address[:]) == uint64(page)
+}
+
+// watchBulk returns when the log grows slowly again. A look can take long, and writers must not run free meanwhile.
+func (s *Stream) watchBulk(b *brake) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	var seen atomic.Uint64
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	defer cancel()
+	looking.Go(func() {
+		defer cancel()
+		s.lookAtWriters(ctx, &seen)
+	})
+	var before wal.LSN
+	for calm := 0; calm < calmLooks && ctx.Err() == nil; calm++ {
+		limit, flushed := s.limit(b)
+		end := max(wal.LSN(seen.Load()), flushed)
+		// Each flush costs every member a sync, so it waits until the writer has used half of its room.
+		if end >= flushed+max(bulkBytes, (limit-min(limit, flushed))/2) {
+			s.change(func() { s.flushesAsked++ })
+		}
+		hold := holdFor(end, limit)
+		held := hold > 0 && s.config.Primary.HoldWriters(ctx, hold)
+		if held || end >= before+bulkBytes {
+			calm = 0
+		}
+		if before = end; !held {
+			alarm.Sleep(ctx, lookTime)
+		}
+	}
+}
+
+// lookAtWriters keeps end at the log's until ctx ends or a look fails.
+func (s *Stream) lookAtWriters(ctx context.Context, end *atomic.Uint64) {
+	for again := true; again; again = alarm.Sleep(ctx, lookTime) {
+		// A query that was cut short would cost the connection.
+		now, err := s.config.Primary.FindWriters(s.ctx)
+		if err != nil {
+			slog.Debug("cannot look for bulk writers", "error", err)
+			return
+		}
+		end.Store(uint64(now))
+	}
+}

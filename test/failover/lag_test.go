@@ -1,0 +1,67 @@
+package failover
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// fill writes so many megabytes of WAL in one statement, and leaves no rows.
+const fill = "SELECT count(pg_logical_emit_message(true, 'fill', repeat('x', 200))) FROM generate_series(1, %d * 4096)"
+
+// The laggard lacks more WAL than a standby keeps for itself, and its successor must have that.
+func TestFailoverBesideALaggardTakesNoCopy(t *testing.T) {
+	s := newScene(t)
+	postgres, log := directly(t, s.primary), s.log(s.second)
+	var receiver []int
+	testcluster.Eventually(t, "a WAL receiver", func() bool { receiver = processes(s.second, "walreceiver"); return len(receiver) == 1 })
+	s.must(local.Signal(syscall.SIGSTOP, receiver...))
+	for range 4 {
+		postgres.Run(fill, 16)
+		postgres.Run("CHECKPOINT")
+	}
+	testcluster.Eventually(t, "status to tell of the lag", func() bool {
+		n := s.status(s.second)
+		return !n.CaughtUp && !n.Healthy && n.LagBytes > 32<<20 && n.LagSeconds > 5 && strings.Contains(n.Problem, "behind its primary")
+	})
+	directly(t, s.first).Run("CHECKPOINT")
+	s.killPrimary()
+	s.restart(s.first)
+	s.must(local.Signal(syscall.SIGKILL, receiver...))
+	s.awaitCommits()
+	if s.awaitCaughtUp(s.second); strings.Contains(log(), "no longer has the WAL") {
+		t.Errorf("it took a new copy:\n%s", log())
+	}
+	s.check()
+}
+
+// One standby replays for a twentieth of the time.
+func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
+	s := newScene(t)
+	postgres, slow, replay := directly(t, s.primary), directly(t, s.second), processes(s.second, "startup")
+	ctx, cancel := context.WithCancel(t.Context())
+	var slowing sync.WaitGroup
+	slowing.Go(func() {
+		for ctx.Err() == nil {
+			_ = local.Signal(syscall.SIGSTOP, replay...)
+			alarm.Sleep(ctx, 100*time.Millisecond)
+			_ = local.Signal(syscall.SIGCONT, replay...)
+			alarm.Sleep(ctx, 5*time.Millisecond)
+		}
+	})
+	postgres.Run(fill, 300)
+	behind := slow.Int("SELECT ('%s'::pg_lsn - pg_last_wal_replay_lsn())::bigint >> 20", postgres.Run("SELECT pg_current_wal_insert_lsn()"))
+	cancel()
+	slowing.Wait()
+	if t.Logf("%d MiB behind", behind); behind > 160 {
+		t.Error("the writer was not held")
+	}
+	s.check()
+}
