@@ -98,6 +98,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	link.HandleCall(mux, methodLag, n.answerLag)
+	link.HandleCall(mux, methodTail, n.answerTail)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)
 	n.service.Register(mux)

@@ -84,7 +84,14 @@ func (e *env) Start(task election.Task) {
 		} else {
 			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
 		}
-		n.handle(election.Finished{Position: at, Failed: err != nil, Stale: postgres.NeedsCopy(err), Cleared: task.Kind == election.Fence && n.postgres.Cleared()})
+		finished := election.Finished{Position: at, Failed: err != nil, Stale: postgres.NeedsCopy(err)}
+		if task.Kind == election.Fence {
+			finished.Cleared, finished.Unread = n.postgres.Cleared(), n.postgres.Unread()
+		}
+		if finished.Unread {
+			n.setProblem("it was the primary, and reads its changed files before it leads or follows")
+		}
+		n.handle(finished)
 	}()
 }
 
@@ -150,6 +157,8 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 		err = n.rejoin(ctx, upstream, task)
 	case election.Copy:
 		err = n.postgres.Copy(ctx, upstream)
+	case election.Fetch:
+		err = n.fetch(ctx, task)
 	}
 	return at, err
 }

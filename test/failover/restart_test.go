@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -89,4 +90,53 @@ func floorFile(t *testing.T, n health.Node) string {
 	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.PID))
 	testcluster.Check(t, err)
 	return string(regexp.MustCompile(floor.Memory + `/sluice-floor-\w+`).Find(maps))
+}
+
+// The power fails while the primary has WAL that it has not sent. Its files are too large to be read within an election.
+func TestShardServesWhileItsFormerPrimaryReadsItsFiles(t *testing.T) {
+	const tables, fullFile = 16, 1 << 30
+	s := newScene(t)
+	s.check()
+	session, postgres := cluster.Session(t, 0), directly(t, s.primary)
+	session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last (v int)")
+	var large []string
+	for i := range tables {
+		postgres.Run("CREATE TABLE public.large%d WITH (autovacuum_enabled = off) AS SELECT 1 v", i)
+		large = append(large, filepath.Join(dataOf(s.primary), postgres.Run("SELECT pg_relation_filepath('public.large%d')", i)))
+	}
+	session.Run("INSERT INTO last VALUES (1)")
+	postgres.Run("CHECKPOINT") // a former primary empties the files that it has made since
+	s.awaitReplay(postgres)
+	floors := []string{floorFile(t, s.primary), floorFile(t, s.first), floorFile(t, s.second)}
+	freezeReceivers(t, s.primary)
+	postgres.Run("SELECT pg_logical_emit_message(true, '', repeat('x', 5000000)); SELECT pg_switch_wal(); INSERT INTO public.last VALUES (2)")
+	s.must(cluster.Kill(s.primary.Name, s.first.Name, s.second.Name))
+	for _, file := range floors {
+		s.must(os.Remove(file))
+	}
+	for _, file := range large {
+		s.must(os.Truncate(file, fullFile)) // with pages that were never used, and take no room
+	}
+	log := s.log(s.primary)
+	s.must(cluster.Start(s.primary.Name))
+	s.must(cluster.Start(s.first.Name))
+	s.must(cluster.Start(s.second.Name))
+	successor := cluster.Primary(t, 0)
+	if successor.Name == s.primary.Name {
+		t.Error("the shard waited for its former primary")
+	}
+	session.Want("2", "SELECT count(*) FROM last")
+	for i := range tables {
+		directly(t, successor).Run("DROP TABLE public.large%d", i)
+	}
+	if cluster.Heal(t); strings.Contains(log(), "copying") || strings.Contains(log(), "rejoining") {
+		t.Errorf("the former primary gave up its data:\n%s", log())
+	}
+}
+
+func (s *scene) awaitReplay(primary testcluster.Session) {
+	end := primary.Run("SELECT pg_current_wal_flush_lsn()")
+	for _, n := range []health.Node{s.first, s.second} {
+		directly(s.t, n).Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s'", end)
+	}
 }

@@ -83,7 +83,7 @@ func (m *Member) appoint() {
 		}
 	}
 	// More disks were lost than a shard can bear. Serving what is left would hide that.
-	if m.lost = best.Position.Timeline < m.lastServed; m.lost {
+	if m.lost = best.Position.Timeline < m.lastServed; m.lost || m.awaitsFetch(votes, best) {
 		return
 	}
 	m.role, m.winner = Standby, best.ID
@@ -100,12 +100,15 @@ func (m *Member) better(a, b vote) bool {
 	if a.Full != b.Full {
 		return b.Full
 	}
+	if a.Unread != b.Unread {
+		return b.Unread
+	}
 	return a.ID == m.id && !a.Position.Empty()
 }
 
 // accept makes this member the leader, once in a term, from the position that it reported.
 func (m *Member) accept() {
-	if m.role == Standby && m.fenced != nil {
+	if m.role == Standby && m.fenced != nil && m.keepsItsReport() {
 		m.role, m.appointedAt, m.chosen = Leader, m.now, false
 		m.unfitUntil = 0
 		if !m.fenced.Empty() {

@@ -40,10 +40,12 @@ const (
 	Rejoin
 	// Copy takes a new copy from the leader, and keeps the old data until that is complete.
 	Copy
+	// Fetch lengthens a fenced standby's log to Target, from the member that Leader names. That one does not lead.
+	Fetch
 )
 
 func (k TaskKind) String() string {
-	return [...]string{"waiting", "fencing", "founding", "leading", "following", "rejoining", "copying"}[k]
+	return [...]string{"waiting", "fencing", "founding", "leading", "following", "rejoining", "copying", "fetching"}[k]
 }
 
 // Task is one piece of work on the local PostgreSQL.
@@ -93,6 +95,8 @@ type (
 		Stale bool
 		// Cleared means that the member has acknowledged nothing since a Rejoin that was Covered.
 		Cleared bool
+		// Unread means that the member must read its files before it leads or follows.
+		Unread bool
 	}
 	// Promoted says that a Lead task's PostgreSQL can take standbys.
 	Promoted struct{ History wal.History }

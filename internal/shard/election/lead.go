@@ -53,10 +53,10 @@ func (m *Member) Rejoining() bool {
 	return false
 }
 
-// CatchesUp reports whether the member at index is there, and has yet to catch up. It takes no WAL while it syncs or replays a copy.
+// CatchesUp reports whether the member at index is there, and has yet to catch up. It takes no WAL while it reads its files, or syncs or replays a copy.
 func (m *Member) CatchesUp(index int) bool {
 	p := &m.peers[index]
-	return m.current(p) && !p.Trusted && !p.Unable
+	return m.current(p) && (!p.Trusted || p.Unread) && !p.Unable
 }
 
 // Hears reports whether the member at index has lately sent anything.

@@ -76,12 +76,15 @@ type termState struct {
 	role Role
 	// fenced is PostgreSQL's position while it is known to receive nothing.
 	fenced *wal.Position
+	// fetchedFrom is what it had reported when it began a Fetch, if it has.
+	fetchedFrom *wal.Position
 	// history is the leader's, be that this member or another.
 	history *wal.History
 
 	// As the candidate:
-	tookAt time.Duration
-	winner ID
+	tookAt     time.Duration
+	fetchUntil time.Duration
+	winner     ID
 	// lost means that a quorum has reported and none of it has the shard's data.
 	lost bool
 

@@ -56,6 +56,8 @@ type State struct {
 	Damaged bool `json:",omitzero"`
 	// Cleared means that the member gave up its data when both others held it, and has acknowledged nothing since.
 	Cleared bool `json:",omitzero"`
+	// Unread means that the member is a former primary that must read its files before it leads or follows.
+	Unread bool `json:",omitzero"`
 	// Unfit means that the member has stepped down, and wants another to lead.
 	Unfit bool `json:",omitzero"`
 	// Full means that the member's disk is nearly full.

@@ -35,6 +35,7 @@ const (
 	inheritOlderRecord  bug = "a member inherits the record of an older incarnation"
 	inheritUntrusted    bug = "a member inherits the floor of one that was not trusted"
 	ignoreTimelines     bug = "a disk is compared with the floor without their timelines"
+	leadFromLess        bug = "a member leads from less than the report by which it has won"
 
 	// waitForHungMeta costs only time, so it has a test of its own.
 	waitForHungMeta bug = "a member waits for a hung meta node"
@@ -117,11 +118,11 @@ func runFaults(seed uint64, planted bug) *world {
 	}
 	level := func(high float64) float64 { return high * float64(w.rand.IntN(3)) / 2 * w.rand.Float64() }
 	w.loss, w.lateness, w.slowness, w.taskFailure = level(0.3), level(0.2), level(0.1), level(0.05)
-	w.reboots = level(1)
+	w.reboots, w.readTime = level(1), time.Duration(level(float64(4*time.Second)))
 	gap := 100*time.Millisecond + w.upTo(2*time.Second)
 	for i := 0; i < 30 && w.failure == nil; i++ {
 		w.strike(kinds[w.rand.IntN(len(kinds))])
-		w.ambush, w.ambushKind = kinds[w.rand.IntN(len(kinds))], Fence+TaskKind(w.rand.IntN(int(Copy)))
+		w.ambush, w.ambushKind = kinds[w.rand.IntN(len(kinds))], Fence+TaskKind(w.rand.IntN(int(Fetch)))
 		w.run(w.upTo(gap))
 	}
 	w.ambush = nil

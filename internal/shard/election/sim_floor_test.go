@@ -142,6 +142,7 @@ func TestRebootedMemberDoesNotCountUntilItHasCaughtUp(t *testing.T) {
 
 // These schedules are too rare for chance. Each must lose a write with its bug, and none without.
 var directed = map[bug]func(w *world){
+	leadFromLess: leadsFromLessThanItReported,
 	// The standby's machine reboots on an old disk, and then only its node restarts.
 	inheritUntrusted: func(w *world) {
 		ahead, old := w.leaveOneBehind()

@@ -26,6 +26,7 @@ type node struct {
 	side             int // of a partition; the meta nodes are on side 0
 	pausedUntil      time.Duration
 	diskHangsUntil   time.Duration
+	readUntil        time.Duration
 	meta             int // the meta node that it asks first
 	// unscrubbed excuses its answers between the zeroing of a page and its scrub's next reading, which is a known issue.
 	unscrubbed bool

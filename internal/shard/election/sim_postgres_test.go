@@ -29,6 +29,8 @@ type disk struct {
 	// cut says that the log has lost its end, and that no Fence has looked at it since.
 	cut     bool
 	cleared bool
+	// led says that it was last a primary's.
+	led bool
 	// bad is the place of a record that cannot be read again, or zero.
 	bad int
 	// zeroed says that a page holds zeros, and seen that the scrub knows that it once did not.
@@ -160,14 +162,17 @@ func (n *node) Start(task Task) {
 			n.finish(Finished{})
 		})
 	case Lead:
-		n.step(j, 30*time.Millisecond, func() { n.promote(j) })
+		n.afterReading(j, 30*time.Millisecond, func() { n.promote(j) })
+	case Fetch:
+		n.step(j, 100*time.Millisecond, func() { n.fetch(j) })
 	case Follow:
-		n.step(j, 20*time.Millisecond, func() {
+		n.afterReading(j, 20*time.Millisecond, func() {
 			if !n.running {
 				n.finish(Finished{Failed: true})
 				return
 			}
 			n.stream, n.disk.cleared, j.gate = j, false, n.floor.Open(*j.History)
+			n.disk.led = false
 			n.replicate(j)
 		})
 	case Rejoin, Copy:
@@ -191,7 +196,7 @@ func (n *node) fence() {
 	} else if n.stream != nil {
 		n.stream.connection = nil
 	}
-	if n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared}); n.bug == forgetFloorAtFence {
+	if n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared, Unread: n.unread()}); n.bug == forgetFloorAtFence {
 		n.memory.At.Timeline = 0
 	}
 }
@@ -205,7 +210,7 @@ func (n *node) promote(j *job) {
 		n.fail("timeline %d is made twice", j.Term)
 	}
 	n.promoted[j.Term], n.primaryOf, n.stream = true, j.Term, nil
-	n.disk.log, n.disk.cleared = slices.Clone(n.disk.log), false
+	n.disk.log, n.disk.cleared, n.disk.led, n.readUntil = slices.Clone(n.disk.log), false, true, 0
 	n.write()
 	n.visible = len(n.disk.log)
 	history := n.disk.history()

@@ -24,7 +24,9 @@ type world struct {
 
 	// How badly things behave. All are zero in a calm world.
 	loss, lateness, slowness, taskFailure, reboots float64
-	metaDown                                       bool
+	// readTime is how long a former primary reads its files.
+	readTime time.Duration
+	metaDown bool
 
 	// promised is the log that clients have been told of. It may only grow.
 	promised []entry
@@ -37,10 +39,10 @@ type world struct {
 	stuck   bool
 }
 
-type figures struct{ Faults, Terms, Commits, Reads, Rejoins, Copies int }
+type figures struct{ Faults, Terms, Commits, Reads, Rejoins, Copies, Fetches int }
 
 func (f *figures) add(g figures) {
-	*f = figures{f.Faults + g.Faults, f.Terms + g.Terms, f.Commits + g.Commits, f.Reads + g.Reads, f.Rejoins + g.Rejoins, f.Copies + g.Copies}
+	*f = figures{f.Faults + g.Faults, f.Terms + g.Terms, f.Commits + g.Commits, f.Reads + g.Reads, f.Rejoins + g.Rejoins, f.Copies + g.Copies, f.Fetches + g.Fetches}
 }
 
 func newWorld(seed uint64, size int, planted bug) *world {

@@ -19,6 +19,7 @@ type work struct {
 	// damaged means that the last Fence failed because of the data, which then counts as lost.
 	damaged bool
 	cleared bool // see Finished
+	unread  bool // see Finished
 }
 
 // drive cancels a task that is no longer wanted, or starts the next one.
@@ -56,6 +57,8 @@ func (m *Member) wanted() bool {
 		return false
 	case m.task.Kind == Lead || m.task.Kind == Found || m.role == Leader:
 		return !m.resigning
+	case m.task.Kind == Fetch:
+		return m.leader == ID{}
 	}
 	return m.task.Leader == m.leader
 }
@@ -73,7 +76,7 @@ func (m *Member) next() Task {
 	case m.fenced == nil:
 		return Task{Kind: Fence}
 	}
-	return Task{}
+	return m.fetch()
 }
 
 // attach asks the leader for a slot and, once admitted, says how to use it.
@@ -109,7 +112,7 @@ func (m *Member) superseded() bool { return m.fenced != nil && m.fenced.Timeline
 
 func (CaughtUp) apply(m *Member) {
 	if m.task.Term == m.term && m.history != nil {
-		m.attached, m.failures = true, 0
+		m.attached, m.failures, m.unread = true, 0, false
 		m.floor.Trust(wal.Position{System: m.history.System, Timeline: m.term, LSN: m.task.Target})
 	}
 }
@@ -119,7 +122,7 @@ func (f Finished) apply(m *Member) {
 	m.task, m.join, m.admission, m.attached = Task{}, Join{}, Admission{}, false
 	switch task.Kind {
 	case Fence:
-		m.unable, m.damaged, m.cleared = f.Failed, f.Failed && f.Stale, f.Cleared
+		m.unable, m.damaged, m.cleared, m.unread = f.Failed, f.Failed && f.Stale, f.Cleared, f.Unread
 		if !m.unable {
 			m.fenced = &f.Position
 			m.floor.Fenced(f.Position)

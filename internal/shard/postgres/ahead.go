@@ -26,6 +26,9 @@ const (
 	ledSlack = time.Minute
 )
 
+// readPatience is how long a Fence waits for that comparison. Tests lengthen it.
+var readPatience = time.Second
+
 // noteLed takes a stopped server's control file, before anything writes that, and after its files have been measured.
 func (s *Server) noteLed(c control) error {
 	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
@@ -46,27 +49,81 @@ func (s *Server) forgetLed() error {
 	return s.removeMark(ledMark)
 }
 
-// checkPages condemns a fenced former primary if any page lies beyond its position. PostgreSQL fills a new file before it
-// flushes the WAL, so only the catalog can tell. If a standby takes no logins, that is left to its promotion, or it takes a new copy.
-func (s *Server) checkPages(ctx context.Context, at wal.Position) (err error) {
+// reading is a former primary's search of its files for pages beyond its position.
+type reading struct {
+	done  chan struct{}
+	ahead []string
+	err   error
+}
+
+// checkPages condemns a fenced former primary whose files are ahead of its position. What takes longer than a moment is left to awaitPages.
+func (s *Server) checkPages(ctx context.Context, at wal.Position) error {
 	p := s.running.Load()
-	if !s.led || p.pagesChecked {
+	if !s.Unread() {
 		return nil
 	}
+	if p.reading == nil {
+		if xid, err := s.lostCommit(at); err != nil {
+			return err
+		} else if xid != 0 {
+			return s.condemn(fmt.Sprintf("its WAL ends at %s, before the commit of transaction %d", at, xid))
+		}
+		p.reading = s.startReading(p, at)
+		select {
+		case <-p.reading.done:
+		case <-ctx.Done():
+		case <-time.After(readPatience):
+		}
+	}
+	select {
+	case <-p.reading.done:
+		return s.awaitPages(ctx)
+	default:
+		return ctx.Err()
+	}
+}
+
+func (s *Server) startReading(p *process, at wal.Position) *reading {
 	mark, _ := s.root.ReadFile(ledMark)
 	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
-	if s.ahead, err = p.extents.FilesAhead(ctx, since, at.LSN, p.hasChecksums); err != nil {
+	r := &reading{done: make(chan struct{})}
+	go func() {
+		defer close(r.done)
+		r.ahead, r.err = p.extents.FilesAhead(p.lifetime(), since, at.LSN, p.hasChecksums)
+	}()
+	return r
+}
+
+// Unread reports whether a fenced member must wait for its files to be read before it leads, follows or rewinds.
+func (s *Server) Unread() bool {
+	p := s.running.Load()
+	return s.led && p != nil && !p.pagesChecked
+}
+
+// awaitPages judges what the reading has found. PostgreSQL fills a new file before it flushes the WAL,
+// so only the catalog can tell. If a standby takes no logins, that is left to its promotion, or it takes a new copy.
+func (s *Server) awaitPages(ctx context.Context) error {
+	if !s.Unread() {
+		return nil
+	}
+	p, at := s.running.Load(), s.fencedAt
+	if p.reading == nil {
+		return errors.New("its files have not been read")
+	}
+	select {
+	case <-p.reading.done:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if err := p.reading.err; err != nil {
+		p.reading = nil
 		return err
 	}
+	s.ahead = p.reading.ahead
 	if name, err := s.firstPrepared(at, s.ahead); err != nil {
 		return err
 	} else if name != "" {
 		return s.condemnAhead(name)
-	}
-	if xid, err := s.lostCommit(at); err != nil {
-		return err
-	} else if xid != 0 {
-		return s.condemn(fmt.Sprintf("its WAL ends at %s, before the commit of transaction %d", at, xid))
 	}
 	if state, _ := p.log.current(); state.readable {
 		asking, cancel := context.WithTimeout(ctx, loginPatience)
@@ -129,8 +186,10 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 }
 
 // unsure fails for a former primary whose files may hold changes that its WAL has lost.
-func (s *Server) unsure() error {
-	switch {
+func (s *Server) unsure(ctx context.Context) error {
+	switch err := s.awaitPages(ctx); {
+	case err != nil:
+		return err
 	case s.led && s.goesOn:
 		return fmt.Errorf("%w: %w", ErrUnsure, errGoesOn)
 	case s.led && len(s.ahead) > 0:

@@ -21,7 +21,7 @@ var ErrStuck = errors.New("the standby is stuck")
 // Follow attaches a fenced standby to upstream, whose history it is on, and returns when it cannot go on or watch returns.
 // PostgreSQL stays attached until the next Fence. If watch returns ErrStuck, it is stopped.
 func (s *Server) Follow(ctx context.Context, upstream Upstream, history wal.History, watch func(context.Context) error) error {
-	if err := s.unsure(); err != nil {
+	if err := s.unsure(ctx); err != nil {
 		return err
 	}
 	if s.goesOn {

@@ -27,6 +27,9 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	if !p.alive() {
 		return wal.History{}, p.log.exitReason()
 	}
+	if err := s.awaitPages(ctx); err != nil {
+		return wal.History{}, err
+	}
 	p.reserveWAL(ctx)
 	p.promoted = true
 	if err := cmp.Or(s.endCleared(), s.fillHistory(at, term), s.reload(ctx, p, nil)); err != nil {

@@ -63,6 +63,8 @@ type process struct {
 	promoted bool
 	// checked means that a Fence has looked for lost files, and pagesChecked for pages ahead of the log.
 	checked, pagesChecked bool
+	// reading is nil until that has begun.
+	reading *reading
 	// followed means that it has been given a primary.
 	followed bool
 	// keptFrom is where it has last moved the laggardSlot as a standby.

@@ -32,7 +32,7 @@ var ErrNoUpstream = errors.New("the primary does not answer")
 // Rewind brings a fenced standby that has diverged back onto upstream's history, which
 // its log shares at least up to fork. If it fails, the data may count as empty from then on.
 func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) error {
-	if err := s.unsure(); err != nil {
+	if err := s.unsure(ctx); err != nil {
 		return err
 	}
 	// pg_rewind takes the ends of both logs from control files.

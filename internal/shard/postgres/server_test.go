@@ -23,6 +23,8 @@ import (
 
 var key = secret.Generate()
 
+func init() { readPatience = time.Hour }
+
 // member is a real PostgreSQL, in a directory too long for a socket and closed to other users.
 type member struct {
 	*Server

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"math"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -43,6 +44,9 @@ type follower struct {
 
 // limit returns how far the log may reach now.
 func (b *brake) limit(now time.Duration, s *schedule) wal.LSN {
+	if s.durable == 0 {
+		return math.MaxUint64 // the term serves nobody yet
+	}
 	for len(b.recent) > 1 && b.recent[0].at < now-backlogTime {
 		b.recent = b.recent[1:]
 	}
