@@ -22,6 +22,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
 | | [proof-of-a-term](proof-of-a-term.md) | What must a confirming round cover? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
+| | [relay](relay.md) | How does a standby's node learn of a flush without a second trip? |
+| | [lag](lag.md) | Why did a failover, a restart and another writer's commit grow with the data? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
 | | [page-bounds](page-bounds.md) | What may a page be compared with as it is read, with no false alarm? |

@@ -10,7 +10,7 @@ With the messages that existed there was no fix. The primary and one standby ack
 
 | Where that memory is | Verdict |
 | --- | --- |
-| The other standby's node, told of every flush | It covers a reboot too. But each commit waits for the farther standby, a silent one stops commits until etcd has struck it from a list, and the list has two rules of its own without which a model loses a write. It also keeps the second round trip that a relay of acknowledgements removes. |
+| The other standby's node, told of every flush | It covers a reboot too. But each commit waits for the farther standby, a silent one stops commits until etcd has struck it from a list, and the list has two rules of its own without which a model loses a write. It also keeps the second round trip that [the relay](relay.md) removes. |
 | The same, told of what is *offered*, beside the WAL | Safe in a model of 9 million states, with no second trip. Commits still wait for the farther node, and a sound member that dies with WAL on its way looks old. |
 | etcd | A consensus write for each flush. |
 | A second file on the member's disk | It goes back together with the disk. |

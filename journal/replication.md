@@ -1,6 +1,6 @@
 # Who sends the WAL, and when?
 
-Since this was written, all WAL is [verified before it is sent](bugs/missing-wal-segment.md). The figures here are from before that.
+Since this was written, all WAL is [verified before it is sent](bugs/missing-wal-segment.md). Receivers now stream [through their own nodes](relay.md), and [bulk writers are paced](lag.md). The figures here are from before that.
 
 ## The problem
 

@@ -16,6 +16,8 @@ Two earlier fixes admitted it, and a model fixing storage showed both forms on a
 
 Hints were thought to be part of the second form, and are not. A page that is written after a checkpoint has an image in the WAL since then. If that has lasted, replay restores it, without the hint. If not, the page's position is beyond the log's end, which was already checked.
 
+Since then [a relay](../relay.md) has replaced that echo, and a [floor](../floor.md) outlives the node.
+
 **Cost.** A round trip between two nodes for each flush of a standby, after that flush. A standby whose node is paused no longer carries commits. A former primary reads its recent WAL once more before it reports. The link's version rises.
 
 At first this [left out](unlisted-subtransactions.md) very long commit records and some subtransactions.

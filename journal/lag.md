@@ -1,0 +1,73 @@
+# Why did a failover, a restart and another writer's commit grow with the data?
+
+## Three problems
+
+| Seen | Cause |
+| --- | --- |
+| A standby with a slow disk fell 380 MB behind and was called caught up. Its primary died, and the shard was down for 128 s. | Only the primary kept WAL for it, so it had to copy everything before the new primary could commit. |
+| Beside an `UPDATE` of 300 MB behind 500 Mbit/s, another writer waited 19 s, and both got 08007. | All commits share one log, and nothing held the bulk writer to the speed of the link. |
+| After a whole shard's crash, it read a table of 781 MiB before it served. | The former primary looks for pages ahead of its WAL, and it has the longest log, so it won. |
+
+## WAL for laggards
+
+Every member has a slot, `laggards`, that outlasts restarts and promotions. The primary works out the oldest position that another member lacks, and tells each standby, along with its own lag. A standby moves the slot in steps of an eighth of `max_wal_size`, since each move costs a login.
+
+A larger `wal_keep_size` would only move the limit, and take that much disk for ever. Copying a standby's slots at its promotion would miss the primary that restarts and wins again.
+
+Lag is the age of the oldest WAL that is not replayed, as well as its size. Bytes alone mislead: 64 MB are half a second on one disk and 13 s on another. Past 5 s a standby is not `caught_up`. It still counts in an election, since a slow failover is better than none.
+
+## Holding bulk writers
+
+| Way | Verdict |
+| --- | --- |
+| Delay requests in the node | One statement can write gigabytes. |
+| Vacuum's cost delay, or a cgroup | The first covers only vacuum. The second needs rights that a node seldom has. |
+| Delay the page guard's answers | An update of cached pages may make no guarded call, and the guard can be off. |
+| **Stop the backend by a signal, in short holds** | Chosen. |
+
+We had [rejected signals](replication.md#options) for senders, because a stopped process may hold a lock. That is still so. But here the choice is between a hold of 10 to 250 ms, which now and then catches a lock, and a queue of many seconds. The next hold comes only after the process has run again.
+
+The log may be ahead of what is durable by 2 MB plus what became durable in the last 200 ms. So the queue is a time, whatever the link's speed. It may be ahead of a standby's replay by 64 MB. A standby that comes from further behind gives writers half of its progress, and one that has got nowhere for a second holds nobody back, or a hung disk would stop every load.
+
+PostgreSQL does not say who writes WAL. We take a vacuum, or a transaction that has written, once it has used 5 ms of a processor while the log grew fast. Short transactions never get there.
+
+One shard of three on four shared cores, an `UPDATE` of 280,000 rows of 1 kB, and another writer that inserts a row every 50 ms. `tc` limited what the primary sent to both standbys together.
+
+| Link | Shared buffers | Build | The update, s | The other's median, s | Its worst, s |
+| --- | --- | --- | --- | --- | --- |
+| 500 Mbit/s | 1 GB | before | 12.2 | 4.34 | 4.78 |
+| | | paced | 12.2 | 0.27 | 0.33 |
+| | 128 MB | before | 14.9 | 0.14 | 1.13 |
+| | | paced | 12.3, 12.3 | 0.24, 0.26 | 0.31, 0.30 |
+| 100 Mbit/s | 128 MB | paced | 66.6 | 0.61 | 1.29 |
+| loopback | 1 GB | before | 4.5, 4.3 | 0.02 | 0.06 |
+| | | paced, a flush at every look | 6.9, 6.2, 7.2 | 0.005 | 0.03 |
+| | | paced, as it is now | 5.2, 5.0 | 0.02 | 0.10 |
+
+The rows with a limited link are from before the last change. Nobody got an error in any run. These cores wrote too slowly to repeat the 19 s.
+
+### What went wrong
+
+- **The first version held nobody.** It asked for the log's end between two holds, on the connection that also moves slots. That query once took a second, in which the writer ran free. Looks now have a connection and a goroutine of their own.
+- **It slowed a bulk write on a free link by half**, with no hold at all. We suspected the limit. It was the flush at every look, which cost all three members a sync each 10 ms. A flush now waits until the writer has used half of its room.
+- A primary with no standby yet held its writers for good. Pacing begins with the term's first durable record.
+
+## A restart that reads no files first
+
+| Way | Verdict |
+| --- | --- |
+| Let the page guard find pages ahead of the WAL, as they are read | This was the plan. But once the new timeline has passed a page's position, only a record of *every* page written since can tell. The bounds are no such record: hints, visibility and the maps move a page's position and not its bound. A second record would have to survive a second crash, or make a sound disk count as the shard's one lost disk. |
+| Skip a stretch of positions at the promotion, so that such pages stand out for ever | Nothing bounds how much WAL was lost. |
+| Read only the files that changed in the last second | Under load that is all of them. |
+| Promote the former primary, and hand over before it serves | Its own logins could log a bad page's image. |
+| **Let a standby win** | Chosen. The search stays as it was, so nothing new can give a wrong answer or a false alarm. |
+
+A former primary that has read for a second reports as *unread*, and goes on reading. The standbys fetch the end of its log through the verifying reader, and write it into their own segments. PostgreSQL makes and recycles none while it has no receiver. They report again, and a tie goes to a member that is not unread. The former primary follows when it has finished.
+
+That makes a member report twice in a term, and it may have won by its first report. So it leads only if its second fence has found no less. The simulation has that as a planted bug.
+
+## What is left
+
+- With another member down, the former primary is needed for every commit, and the shard waits for its reading.
+- A query that writes only hints, or many short transactions, are not held. A standby that cannot keep up with those is reported.
+- A node that is short of processor time wakes late, and its writers run meanwhile. On cores with three times the work that they could do, a writer of 1 GB/s got 365 MB ahead of a slow standby. The longest hold was 100 ms then.
