@@ -186,7 +186,12 @@ func (s *Stream) Sync(ctx context.Context) error {
 func (s *Stream) Drain(ctx context.Context) error {
 	log, files := s.openLog()
 	defer files.Close()
-	end := log.End(s.Written())
+	// A flush may have ended within a record, which is never sent.
+	from := s.Written()
+	if start, err := log.RecordNear(from); err == nil {
+		from = min(from, start)
+	}
+	end := log.End(from)
 	s.change(func() {
 		s.schedule.noteFlushed(end)
 		for i := range s.schedule.standbys {
