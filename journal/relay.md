@@ -50,6 +50,7 @@ Only the last pair had the host to itself. In the relay's second run over 0.1% o
 
 - A standby whose node is paused takes no WAL. Two tests had used that to let replay run unwatched, and now hold replay until the WAL has arrived.
 - We deleted the rule that cuts off a standby with a silent node, since such a standby could no longer fill its own disk. But its open connection made the *primary* keep WAL without end, as a test showed. The rule is back, and asks the election whether it hears the node.
+- We took the connection over from `pgconn` without `SyncConn`. When a write of the login takes over 15 ms, as on busy cores, that library starts to read in the background, and would swallow the answer to the receiver's first question. One run of `TestFailoverAndRewind` hung at that question. The cause is from reading the library, and no test forces it.
 
 ## What is left
 

@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -121,6 +122,10 @@ func (s *Server) logInUpstream(ctx context.Context, upstream Upstream) (*pgconn.
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
+	}
+	// After a slow write pgconn reads in the background, and would take the first answer that is meant for the receiver.
+	if err := conn.SyncConn(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	return conn.Hijack()
 }

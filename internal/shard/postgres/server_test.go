@@ -87,6 +87,9 @@ func (m *member) admittedBy(primary *member, term uint64) (Upstream, wal.LSN) {
 
 // follow returns once m has caught up, and leaves it attached.
 func (m *member) follow(primary *member, term uint64) error {
+	if isAttached := m.relayEnd.Load() != nil; isAttached {
+		m.fence()
+	}
 	upstream, target := m.admittedBy(primary, term)
 	history := must(primary.readHistory(primary.latest.Load().system, term))
 	caughtUp := errors.New("caught up")
@@ -174,6 +177,9 @@ func TestStandbyWithARecordTornAcrossSegmentsFollowsTheNextPrimary(t *testing.T)
 	last := a.sql("SELECT pg_walfile_name(pg_current_wal_flush_lsn())")
 	a.Stop(0)
 	b.Stop(0)
+	// The rest of the record stands for WAL that was never written.
+	a.wrote.Store(nil)
+	check(a.root.RemoveAll(writtenMark))
 	for _, name := range must(a.listWAL()).names[2] {
 		if path := walDir + "/" + name; name >= last && !strings.HasSuffix(name, ".history") {
 			check(a.root.Remove(path))
