@@ -134,6 +134,29 @@ Four shards of three and one gateway on 6 cores of that machine, against 388c4e5
 
 One client's point read is about 13% slower, and three quarters of its extra processor time lie outside the gateway. A third of the gateway's time for the long constant went into finding its end byte by byte, which was mended after these runs. The worst gap by far was a pipeline of inserts with a serial column, at a twentieth of its old speed. That is in [sequences](sequences.md), with the other figures for serials.
 
+## A third pass, in the open loop
+
+The aim was the skeleton's 30 to 45 µs. It was missed by far, and no change here moved the figure by more than the noise. On an idle machine the main job costs the gateways 143, 117 and 106 µs a statement at 7,000, 10,000 and 13,000 statements a second, with 0.95, 0.7 and 0.4 wake-ups. The skeleton's figure is from a closed loop at about 40,000, where it hardly ever sleeps. It has not been run at these rates.
+
+One gateway at 3,500 statements a second, alone on a core of a crowded machine, took 125 µs:
+
+| | For a statement | Share of the time |
+| --- | --- | --- |
+| `sendto` | 2.5 calls, of which 1.35 must go to clients | 32%, with 14 for waking the receiver's processor |
+| `epoll_pwait`, and sleeping | 1.9 calls, 0.74 sleeps | 11% |
+| `recvfrom` | 4.5 calls, about half of them empty | 4% |
+| Other work of the kernel | | 8%, half of it for [huge pages](gateway-stalls.md#huge-pages-are-gone) |
+| Allocating | 8.7 objects, 950 bytes | 2% |
+| The [trace](trace.md) | | 1% |
+| All our other code, and Go's scheduler | | 42% |
+
+So at this rate the kernel alone takes more than the aim. What was tried or weighed:
+
+- **Keeping the core awake** with a spinner in the idle class, in case halts emptied its caches: 115 and 111 µs against 107 and 138. The noise was larger than any gain.
+- **60 sessions in place of 1,250:** 92 and 119 µs against those 107 and 138, but with the spinner 113 and 124. So idle sessions' cold memory costs a seventh at most.
+- **`io_uring`** would save the entries into the kernel and `epoll`'s bookkeeping, about 4% by the profile, and none of TCP's work or the wake-ups. It was not built.
+- **Unix sockets for links within a machine** would save perhaps 5 µs for each message, in every kind of node. They would help only there, and would slip past the delays and partitions that tests put on loopback. They were not built.
+
 ## What is left
 
 More than half of the time is the kernel and the scheduler, for one message to each side. Only fewer messages on links would change that, and gathering them on a beat lengthens the tail.

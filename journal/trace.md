@@ -16,3 +16,30 @@ The main job is judged by its p99, and neither a profile nor a histogram says wh
 ## What it cannot see
 
 The time before a gateway reads a transaction's first message, and in the client. The benchmark's own latency has those, so a gap between the two counts of late transactions points there. A stall of a gateway shows as `link` and `client` on all shards at once.
+
+## What it costs
+
+About 1% of a gateway's time, by its profile, and 9 to 18 bytes in each answer.
+
+## What it found
+
+The main job at commit 487b6994: 8 shards of 3 on ten cores, scale 0.125, 2,500 sessions and one export, for 30 to 50 s. Two clusters ran side by side on an otherwise idle machine, and shared its disk. These are a multi-shard transaction's mean waits in ms, in the first cluster but for the last column.
+
+| Statements a second | 7,000 | 10,000 | 13,000 |
+| --- | --- | --- | --- |
+| durability | 4.0 | 5.5 | 7.5 |
+| epoch | 0.6 | 2.1 | 3.2 |
+| prepare and commit | 2.2 | 2.2 | 2.5 |
+| link | 2.4 | 2.6 | 3.5 |
+| backend | 2.4 | 2.3 | 3.0 |
+| confirmation and tick | 0.6 | 0.7 | 1.1 |
+| client and gateway | 1.2 | 1.1 | 1.4 |
+| Rows, other commits and backends' queues | 0.2 | 0.2 | 0.3 |
+| The p99, in both clusters | 48, 46 | 53, 76 | 248, 69 |
+
+- **The mean is mostly flushes, and the tail mostly links.** Leaving out the run at 248 ms, `link` was the longest wait of 46% of the late ones, and `durability` of 23%. By the kernel's counters, primaries' nodes waited longer for a processor than they ran, so that is most likely a node that is ready and not running.
+- **That one run was admission.** It was the longest wait of half the late single-shard transactions, and nothing was refused.
+- **The audit's second** was among the five worst in five runs of six.
+- **Two stalls of the gateway** followed from it: see [that entry](gateway-stalls.md).
+
+Its first figures were wrong in one way. Some 25 s of `backend` and `gateway` in each run put up to 200 ms into the mean of the late. That is the length of an export, which the planner had apparently not foreseen as large. A result over 1 MiB now leaves its transaction out too.

@@ -2,6 +2,8 @@ package monitoring_test
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -42,4 +44,24 @@ func twoInts(t *testing.T, text string) (a, b int) {
 	_, err := fmt.Sscan(text, &a, &b)
 	testcluster.Check(t, err)
 	return a, b
+}
+
+func TestALargeResultIsNotCounted(t *testing.T) {
+	conn := cluster.Session(t, 0)
+	counted := func() (n int64) {
+		rows, _, err := conn.Rows("SELECT * FROM sluice.waits") // the gateway answers that alone, so it is no transaction on a shard
+		testcluster.Check(t, err)
+		for _, row := range rows {
+			transactions, err := strconv.ParseInt(strings.Split(row, "|")[4], 10, 64)
+			testcluster.Check(t, err)
+			n += transactions
+		}
+		return n
+	}
+	before := counted()
+	conn.Run("SELECT repeat('x', 1000) FROM generate_series(1, 10)")
+	conn.Run("SELECT repeat('x', 1000) FROM generate_series(1, 3000)")
+	if n := counted() - before; n != 1 {
+		t.Errorf("counted %d transactions, want only the small one", n)
+	}
 }

@@ -12,6 +12,9 @@ import (
 
 // CheckDeferred must come before a commit. It checks the deferred constraints that span shards, which would stop the commit otherwise.
 func (x *Executor) CheckDeferred(env *Env) error {
+	if len(env.deferring) == 0 {
+		return nil // as for nearly every commit, and sorting nothing allocates
+	}
 	shards := slices.DeleteFunc(slices.Sorted(maps.Keys(env.deferring)), func(shard int) bool { return !env.txn.Reached(shard) })
 	if env.deferring = nil; len(shards) == 0 {
 		return nil

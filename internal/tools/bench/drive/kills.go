@@ -43,6 +43,8 @@ func (k *Kills) AddKills(work *Workload, env *Env) error {
 		return nil
 	case env.Local == nil || env.Processes > 1:
 		return errors.New("killing a node needs --dir, and one process")
+	case k.primaryAt != 0 && env.Local.Spec.Replicas == 1:
+		return errors.New("--kill-primary needs three members in each shard")
 	}
 	work.Beside = append(work.Beside, func(ctx context.Context) {
 		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), Kills: *k}
