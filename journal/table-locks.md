@@ -50,6 +50,12 @@ A snapshot is imported before PostgreSQL waits for the table. On one shard the n
 
 A later write of the same batch does not wait for such a read. If it has failed meanwhile, its error may be one that the locker has since removed, so the transaction restarts.
 
+## Reads after a lock
+
+A read counted from its snapshot even if the lock had ended before the read began. That restarted more than the rule needs. The shard now tells the last such time before each read, and the read counts from then once the snapshot has moved there. The move is checked as any other. It is made only for a transaction that writes: before its first write, or else before its commit, since a branch cannot follow a move.
+
+The time must be taken before the read. One from its end could be that of a locker who came next, and who would then miss the reader's commit.
+
 ## Costs
 
 Medians of 400 in ms, from one client, on 4 shards of 1 with 4 cores. Each build ran three times, alternately, on a machine with a load of about 85 on 32 cores, so these are rough.

@@ -161,7 +161,7 @@ func (m *Done) bits() [8]*bool {
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(appendBeat(b, m.Beat), bit(m.Stands), pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
-	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt)
+	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt, m.Unlocked)
 	for _, micros := range &m.Stay {
 		b = appendNumbers(b, uint64(micros))
 	}
@@ -196,7 +196,7 @@ func (m *Done) Decode(payload []byte) error {
 		Beat: beat, Stands: stands,
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		HeldAt: d.timestamp(), Stay: d.stay(), TableLocks: d.tableLocks(),
+		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Stay: d.stay(), TableLocks: d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

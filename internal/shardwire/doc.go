@@ -68,7 +68,8 @@
 //
 // A stream that only reads keeps no lock, and a branch that has matched no row is in no commit. So weak locks do
 // not hold strong ones up as they would on one PostgreSQL. One rule stands in for that: an attempt that writes commits
-// only if nobody else has had a conflicting strong lock since it took its weak one. A read's counts from its snapshot.
+// only if nobody else has had a conflicting strong lock since it took its weak one. A read's counts from its snapshot,
+// or from Done.Unlocked if the snapshot has moved there by the commit.
 //
 //  1. Once an attempt has strong locks, it Announces them to every shard, with a time later than all that the shards
 //     have told it. Each waits for the holders that are committing already, and gives the last of their commits as Floor.

@@ -107,6 +107,8 @@ type Done struct {
 	Floor timestamp.Timestamp
 	// HeldAt, unless zero, is a time at which the branch had its statements' weak locks. It follows those tables' earlier lockers.
 	HeldAt timestamp.Timestamp
+	// Unlocked, unless zero, is a time above the snapshot at which a table that the statements read was closed to readers, before they began.
+	Unlocked timestamp.Timestamp
 	// TableLocks has all those of the backend, without times, after ListsLocks or statements that MayLockTables.
 	TableLocks []TableLock
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.

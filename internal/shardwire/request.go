@@ -217,6 +217,9 @@ const (
 	// Unseeing says that the attempt's later statements are likely to be Blind, or to find the rows that they pin.
 	// The node then spends no time on making its snapshot and its Floor exact for others.
 	Unseeing
+	// Reserves, in place of statements, has new writers of what the View's Seen writes wait for the branch's next statements. The
+	// answer comes once the present ones have ended, or after a second.
+	Reserves
 )
 
 // Has reports whether any of the given flags is set.

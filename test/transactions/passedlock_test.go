@@ -101,6 +101,35 @@ func TestWriterCommitsAcrossLocksThatDoNotCount(t *testing.T) {
 }
 
 // Claims have one bit for every 61st OID, so some of these tables share the sale's.
+// The lock comes after the buyer's snapshot, and has ended before its read.
+func TestWriterThatReadsAfterALockCommitsIfItsSnapshotCanPassIt(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE TABLE @t_sale (open bool); INSERT INTO @t_sale VALUES (true); CREATE TABLE @t_log (n int)")
+	const read, write = "TABLE @t_sale;", "UPDATE @t SET n = n + 1 WHERE id = @1;"
+	buyer := s.another(1)
+	for job, want := range map[string]string{
+		"BEGIN; LOCK @t_sale; COMMIT":                                  "",
+		"BEGIN; LOCK @t_sale; ROLLBACK":                                "",
+		"BEGIN; LOCK @t_sale; INSERT INTO @t_log VALUES (1); COMMIT":   "",
+		"BEGIN; LOCK @t_sale; UPDATE @t_sale SET open = false; COMMIT": "40001",
+	} {
+		for _, batches := range [][]string{{read, write, "COMMIT"}, {write, read, "COMMIT"}, {read, write + "COMMIT"}, {write, read + "COMMIT"}, {read, "COMMIT"}} {
+			buyer.do("BEGIN; SELECT FROM @t WHERE id = @2")
+			s.do(job)
+			var code string
+			for _, sql := range batches {
+				if code == "" {
+					_, code = buyer.send(sql)
+				}
+			}
+			if onlyReads := !strings.Contains(strings.Join(batches, ""), write); onlyReads && code != "" || !onlyReads && code != want {
+				t.Errorf("%q after %s: got %q", batches, job, code)
+			}
+			buyer.send("ROLLBACK")
+		}
+	}
+}
+
 func TestLocksOnOtherTablesRestartNobody(t *testing.T) {
 	s := setUp(t, withTurns).withSale().withOther()
 	var names []string

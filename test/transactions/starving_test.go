@@ -26,9 +26,9 @@ func TestMigrationThatEndsWithABusyRowWithoutAKey(t *testing.T) {
 func TestWriterOfABusyRowWithoutAKey(t *testing.T) {
 	s := setUp(t, withTurns)
 	defer s.besideBusyRow()()
-	s.do("SET sluice.retry_timeout = '2s'")
-	_, code := s.send("BEGIN; UPDATE @t SET n = 1; " + busyRow + "; COMMIT")
-	testcluster.KnownBug(t, "busy-row-starves-writer", code == "40001")
+	s.want("BEGIN; UPDATE @t SET n = 1; "+busyRow+"; COMMIT", "", "")
+	s.want("BEGIN; "+busyRow, "", "")
+	s.do("COMMIT")
 }
 
 // The INSERT needs the statement's snapshot for its default alone, yet commits are held back on the table of the DELETE too.

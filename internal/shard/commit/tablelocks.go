@@ -190,6 +190,14 @@ func (l *Ledger) MissedLocker(s *Sight, from int) bool {
 	})
 }
 
+// Unlocked returns Done.Unlocked for statements that are about to be looked at.
+func (l *Ledger) Unlocked(statements []shardwire.Statement, at timestamp.Timestamp) (last timestamp.Timestamp) {
+	for i := 0; i < len(statements) && at.Less(l.tables.unreadable.last); i++ {
+		last = timestamp.Max(last, l.tables.unreadable.after(TouchOf(&statements[i]).Reads, at))
+	}
+	return last
+}
+
 // HeldAt returns Done.HeldAt for a branch whose statements have just run.
 func (l *Ledger) HeldAt(s *Sight) timestamp.Timestamp {
 	return timestamp.Max(s.At, l.tables.lastStrong)

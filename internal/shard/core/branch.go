@@ -28,6 +28,8 @@ const (
 	idle state = iota
 	// queuing waits for turns.
 	queuing
+	// reserving waits for the writers of what it has reserved.
+	reserving
 	// looking waits for the commits that its next statements must see, and for a backend.
 	looking
 	// checking waits for commits before it can tell whether a snapshot may move.
@@ -93,9 +95,10 @@ type Branch struct {
 	round confirm.Round
 
 	progress
-	turns turns
-	share share
-	locks lockState
+	turns    turns
+	share    share
+	locks    lockState
+	reserver reserver
 	// hold is a gate that the gateway has asked for. It only makes it likely that the
 	// statements to come can see their snapshot: each closes a gate of its own as well.
 	hold *commit.Gate
@@ -132,14 +135,16 @@ type progress struct {
 	runs                        int
 	sentRows, delivered, missed bool
 	bound, recent               bool
-	parking                     parking
-	outbox                      outbox
-	search                      search
-	stay                        stay
+	// awaitedByOthers ends its waits for reservations.
+	awaitedByOthers bool
+	parking         parking
+	outbox          outbox
+	search          search
+	stay            stay
 	// logged is a position in the WAL from before the Job with statements.
 	logged wal.LSN
-	// heldAt is for the Done.
-	heldAt timestamp.Timestamp
+	// These are for the Done.
+	heldAt, unlocked timestamp.Timestamp
 	// inFile is when its commit first waited at a gate that was ajar, or zero.
 	inFile time.Duration
 }
@@ -348,6 +353,7 @@ func (c *Core) end(b *Branch) {
 	c.setUnlocked(b, false)
 	c.unpark(b)
 	c.unseal(b)
+	c.forgetWriter(b)
 	if key := b.txn.work.Attempt.Key; c.keepers[key] == b {
 		delete(c.keepers, key)
 	}

@@ -78,8 +78,9 @@ type Core struct {
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
 	// excluding has the branches that may have locked a table against readers.
-	excluding map[*Branch]struct{}
-	hidden    hiddenLocks
+	excluding    map[*Branch]struct{}
+	hidden       hiddenLocks
+	reservations reservations
 }
 
 // New returns the Core of a term that starts with the given ledger.
@@ -174,6 +175,8 @@ func (c *Core) step(b *Branch) bool {
 		return c.rest(b)
 	case queuing:
 		return c.takeTurns(b)
+	case reserving:
+		return c.reserve(b)
 	case looking:
 		return c.look(b)
 	case checking:

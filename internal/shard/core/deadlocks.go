@@ -138,7 +138,10 @@ func (c *Core) forward(b *Branch, p shardwire.Probe) {
 
 // probed takes a probe from b's gateway.
 func (c *Core) probed(b *Branch, p shardwire.Probe, via *Branch) {
-	if p.Via == 0 {
+	if p.Via == 0 && b.wait.On == reservationResource {
+		b.awaitedByOthers = true // its wait is for fairness alone, so it gives way and closes no cycle
+		c.wake(b)
+	} else if p.Via == 0 {
 		c.urge(b)
 		c.forward(b, p)
 	} else if p.Via = 0; via != nil {

@@ -62,8 +62,8 @@ func (b *Branch) date(done *shardwire.Done) timestamp.Timestamp {
 	if mode := r.View.Mode; mode == shardwire.Movable || mode == shardwire.Latest || mode == shardwire.Late && b.missed {
 		done.At = s.At
 	}
-	done.HeldAt = b.heldAt
-	return timestamp.Max(done.At, done.HeldAt)
+	done.HeldAt, done.Unlocked = b.heldAt, b.unlocked
+	return timestamp.Max(timestamp.Max(done.At, done.HeldAt), done.Unlocked)
 }
 
 // dateUnproved is date for a failure that waits for no round. It gives only the snapshot of the rows that have left.

@@ -93,6 +93,9 @@ func (c *Core) takeTurns(b *Branch) bool {
 			return c.queue(b, row, holder)
 		}
 	}
+	if r.Flags.Has(shardwire.Reserves) && r.View.Seen != nil {
+		return c.beginReservation(b)
+	}
 	if len(r.Statements) == 0 && r.View.At.Less(r.View.Floor) && len(r.View.Seen) > 0 {
 		return c.beginCheck(b)
 	}

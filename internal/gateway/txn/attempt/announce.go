@@ -14,9 +14,14 @@ var errUnannounced = sqlerr.New(sqlerr.CodeInternal, "a table's lock was not ann
 
 // MustAnnounce reports whether Announce has to come before the next wave or the commit or, unless it is nil, before a batch.
 func (a *Attempt) MustAnnounce(next *Batch) bool {
-	if !a.tables.unannounced || a.failure != nil || a.commit.begun() {
+	if a.failure != nil || a.commit.begun() {
 		return false
 	}
+	a.announces, a.passes = a.tables.unannounced && a.locksCount(next), a.mustPassLockers(next)
+	return a.announces || a.passes
+}
+
+func (a *Attempt) locksCount(next *Batch) bool {
 	if next == nil {
 		return a.tables.count
 	}
@@ -24,9 +29,18 @@ func (a *Attempt) MustAnnounce(next *Batch) bool {
 	return !next.Statements[0].Joined && next.Runs() && (a.tables.count || next.usesTables())
 }
 
-// Announce tells every shard of the attempt's new strong locks, and waits for their earlier holders. Result tells how it went.
+// Announce tells every shard of the attempt's new strong locks, and waits for their earlier holders.
+// Before that it moves the snapshot past the earlier lockers of what has been read. Result tells how it went.
 func (a *Attempt) Announce() {
-	a.result = nil
+	if a.result = nil; a.passes {
+		a.goTo(passing)
+	} else {
+		a.beginAnnouncement()
+	}
+	a.advance()
+}
+
+func (a *Attempt) beginAnnouncement() {
 	a.goTo(spreading)
 	if slices.ContainsFunc(a.tables.held, heldLock.spreads) {
 		locksOut := slices.ContainsFunc(a.tables.held, func(l heldLock) bool { return l.spreads() && !l.nominal })
@@ -36,7 +50,6 @@ func (a *Attempt) Announce() {
 			}
 		}
 	}
-	a.advance()
 }
 
 // spreads reports whether the other shards have yet to take l. That makes their readers wait, and tells them of the commit.

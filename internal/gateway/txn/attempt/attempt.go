@@ -117,6 +117,8 @@ const (
 	running
 	moving
 	vouching
+	passing
+	passed
 	spreading
 	announcing
 	announced
@@ -158,6 +160,8 @@ type try struct {
 	commit     committer
 	searches   map[search]struct{}
 	tables     tableLocks
+	// These say what the last MustAnnounce has found due.
+	announces, passes bool
 	// renewals counts the Runs in a row that were Outdated.
 	renewals int
 
@@ -292,6 +296,10 @@ func (a *Attempt) advance() {
 		case vouching:
 			a.endWave()
 
+		case passing:
+			err = a.passLockers()
+		case passed:
+			a.endPassing()
 		case spreading:
 			err = a.spreadLocks()
 		case announcing:

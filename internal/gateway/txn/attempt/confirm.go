@@ -18,7 +18,10 @@ func (a *Attempt) confirmLocks(upTo timestamp.Timestamp) error {
 	if a.lost != nil {
 		return a.lost
 	}
-	calls := a.run.wave.calls
+	var calls []*Call
+	if a.run != nil {
+		calls = a.run.wave.calls
+	}
 	for i := 0; i < len(a.streams) && a.stage != free; i++ {
 		switch s := a.streams[i]; {
 		case !s.holds || !s.sure.Less(upTo):

@@ -17,6 +17,8 @@ const (
 	minPatience = time.Second
 	// maxTurns is the most rows that a transaction remembers for its retries.
 	maxTurns = 1024
+	// patientTries is how many attempts may lose a row that they do not name, before the next has other writers wait.
+	patientTries = 2
 )
 
 // history is what a transaction's attempts pass on to each other, and to the rerun that follows a 40001.
@@ -41,9 +43,11 @@ type history struct {
 	opening   uint64
 
 	// toTake has the turns that Queue has yet to take, and queued says that this attempt has taken some.
-	toTake  []turn
-	guessed bool
-	queued  bool
+	toTake []turn
+	// toReserve are the writes for which it also has other writers wait.
+	toReserve []sighting
+	guessed   bool
+	queued    bool
 }
 
 // turn is a row's place in the one order in which attempts queue for several.
@@ -117,7 +121,7 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 			h.fought, h.altered, h.crashes = nil, false, 0
 		}
 	}
-	h.guessed = h.tries == 0 && !b.Commit
+	h.guessed, h.toReserve = h.tries == 0 && !b.Commit, nil
 	switch {
 	case h.queued:
 		return nil
@@ -131,9 +135,9 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 		h.toTake = inOrder(slices.Clone(h.fought))
 	default:
 		h.asked = inOrder(h.asked)
-		h.toTake = inOrder(slices.Concat(h.asked, h.fought, h.keyTurns(b)))
+		h.toTake = inOrder(slices.Concat(h.asked, h.fought, h.keyTurns(b), a.planReservations(b)))
 	}
-	if !b.spansShards() && !slices.ContainsFunc(h.toTake, func(t turn) bool { return !b.names(t) }) {
+	if h.toReserve == nil && !b.spansShards() && !slices.ContainsFunc(h.toTake, func(t turn) bool { return !b.names(t) }) {
 		return nil // the shard queues the Request itself, and then moves the snapshot up
 	}
 	for _, t := range h.toTake {
@@ -179,6 +183,20 @@ func (h *history) keyTurns(b *Batch) (turns []turn) {
 	return turns
 }
 
+// planReservations fills in toReserve, and returns a turn of no row for each shard concerned.
+func (a *Attempt) planReservations(b *Batch) (turns []turn) {
+	h := &a.history
+	if !h.contended || h.tries < patientTries || a.options.Level == ReadCommitted {
+		return nil
+	}
+	for i := range b.Statements {
+		if s := &b.Statements[i]; s.Turn() == 0 && s.Changes() && s.Access.Proved() && !s.Blind() && !s.Access.Skips && len(turns) < maxTurns {
+			h.toReserve, turns = append(h.toReserve, sighting{s.Shard, s.Access}), append(turns, turn{shard: s.Shard})
+		}
+	}
+	return turns
+}
+
 // Queue takes the turns that PlanTurns has chosen. Result tells how it went.
 func (a *Attempt) Queue() {
 	a.result = nil
@@ -205,6 +223,11 @@ func (a *Attempt) takeNextTurns() error {
 	for len(h.toTake) > 0 && h.toTake[0].shard == shard {
 		r.Turns = append(r.Turns, h.toTake[0].row)
 		h.toTake = h.toTake[1:]
+	}
+	for _, write := range h.toReserve {
+		if write.shard == shard {
+			r.Flags, r.View.Seen = r.Flags|shardwire.Reserves, append(r.View.Seen, write.access)
+		}
 	}
 	s, err := a.ensureBranch(shard, false)
 	if err == nil {

@@ -285,6 +285,9 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 	if r.Flags.Has(shardwire.Confirm) {
 		s.noteSure(r, done)
 	}
+	if ranNothing && c.savepoints != nil && done.Completed == c.Prefix { // only descriptions followed
+		s.savepoints = c.savepoints
+	}
 	if len(r.Statements) == 0 || r.Flags.Has(shardwire.Hold) || ranNothing {
 		return
 	}

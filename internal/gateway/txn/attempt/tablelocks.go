@@ -21,6 +21,8 @@ type tableLocks struct {
 
 type heldLock struct {
 	shardwire.TableLock
+	// since is the time from which a read counts in place of At, once the snapshot has moved there.
+	since timestamp.Timestamp
 	// savepoint is the serial of the last one that was set before the lock.
 	savepoint uint64
 	// local says that code has taken it, on its own shard alone. nominal is as in Locking.
@@ -35,13 +37,23 @@ func (l heldLock) unannounced() bool { return l.Mode.Strong() && l.At.IsZero() }
 
 // add keeps the earliest time of a weak lock that is taken again.
 func (t *tableLocks) add(l heldLock) {
+	l.since = timestamp.Max(l.since, l.At)
 	i, found := slices.BinarySearchFunc(t.held, l, heldLock.compare)
 	if !found {
 		t.held = slices.Insert(t.held, i, l)
 		t.unannounced = t.unannounced || l.unannounced()
-	} else if old := &t.held[i]; !l.At.IsZero() && (old.At.IsZero() || l.At.Less(old.At)) {
-		old.At = l.At
+	} else if old := &t.held[i]; old.At.IsZero() {
+		old.At, old.since = l.At, l.since
+	} else if !l.At.IsZero() {
+		old.At, old.since = earlier(old.At, l.At), earlier(old.since, l.since)
 	}
+}
+
+func earlier(a, b timestamp.Timestamp) timestamp.Timestamp {
+	if a.Less(b) {
+		return a
+	}
+	return b
 }
 
 func (t *tableLocks) has(use shardwire.TableUse) bool {
@@ -152,9 +164,14 @@ func (a *Attempt) noteReads(c *Call, done *shardwire.Done, at timestamp.Timestam
 			locked[l.Table] = true
 		}
 	}
+	l := heldLock{savepoint: a.savepoints.lastSerial}
+	if done != nil && done.Failure == shardwire.None && a.level == RepeatableRead {
+		l.since = done.Unlocked
+	}
 	for use := range c.reads {
 		if !use.Unsure || locked == nil || locked[use.Table] {
-			a.addLock(use.Table, use.Mode, at)
+			l.TableLock = shardwire.TableLock{Table: use.Table, Mode: use.Mode, At: at}
+			a.tables.add(l)
 		}
 	}
 }
@@ -206,6 +223,11 @@ func (a *Attempt) readAt(c *Call, done *shardwire.Done) timestamp.Timestamp {
 func (a *Attempt) locksToCommit(c *Call) []shardwire.TableLock {
 	// Its own statements keep their locks until the commit, so only a snapshot from before them can have missed a locker.
 	a.noteReads(c, nil, timestamp.Max(c.request.View.At, c.request.View.Floor))
+	for i := range a.tables.held {
+		if l := &a.tables.held[i]; !a.view.at.Less(l.since) {
+			l.At = l.since
+		}
+	}
 	writes := a.wroteRows || a.flags.Has(shardwire.ChangesSchema)
 	return a.tables.list(func(l heldLock) bool {
 		return l.Mode.Weak() && writes || l.Mode == shardwire.AccessExclusive && !l.unannounced()

@@ -14,6 +14,8 @@ const maxSeen = 256
 type view struct {
 	// at is the snapshot, and floor what the lock rule makes later statements see as well.
 	at, floor timestamp.Timestamp
+	// unlocked is the latest Done.Unlocked, and passing the one that the snapshot is being moved to.
+	unlocked, passing timestamp.Timestamp
 	// late leaves the snapshot to the first statement that needs one.
 	late bool
 	// anchor follows a transaction that starts with LOCK TABLE, and settings are those that it locked with.
@@ -328,6 +330,7 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 		return
 	}
 	v.floor = timestamp.Max(v.floor, done.Floor)
+	v.unlocked = timestamp.Max(v.unlocked, done.Unlocked)
 	v.missed = v.missed || done.Missed
 	c.missed, c.at = done.Missed, timestamp.Max(c.request.View.At, done.At)
 	c.recent = done.Recent
@@ -339,34 +342,39 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 		v.at = timestamp.Max(v.at, done.At)
 		v.stale = true
 	}
-	if w := &c.Run.wave; done.Failure != shardwire.StaleSchema && (!w.last || len(w.calls) > 1 || !c.Run.Alone) {
+	if w := &c.Run.wave; done.Failure != shardwire.StaleSchema && (!w.last || len(w.calls) > 1 || !c.Run.Alone || v.at.Less(v.unlocked)) {
 		v.note(c, done.Missed)
 	}
 }
 
 // move checks that the snapshot can move to where the calls that are behind need it.
 func (a *Attempt) move(w *wave) error {
-	v := &a.view
 	w.moves++
 	if a.level != RepeatableRead || w.moves > maxMoves {
 		return conflict("the statement's rows kept changing before it could take its snapshot")
-	}
-	// PostgreSQL has let go of a failed branch's rows, so they no longer count as unchanged.
-	if len(a.savepoints.open) == 0 && slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.failure != nil }) {
-		return conflict("a row has changed, and a later statement has failed")
 	}
 	for _, c := range w.calls {
 		if c.state == behind {
 			w.target = timestamp.Max(w.target, c.at)
 		}
 	}
+	a.goTo(moving)
+	return a.checkSeen(w.target)
+}
+
+// checkSeen has the shards confirm that all which the attempt has seen is the same at target.
+func (a *Attempt) checkSeen(target timestamp.Timestamp) error {
+	v := &a.view
+	// PostgreSQL has let go of a failed branch's rows, so they no longer count as unchanged.
+	if len(a.savepoints.open) == 0 && slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.failure != nil }) {
+		return conflict("a row has changed, and a later statement has failed")
+	}
 	for _, s := range a.streams {
 		if s.busy() && s.call.Run != nil {
 			v.note(s.call, true)
 		}
 	}
-	a.goTo(moving)
-	if err := a.confirmLocks(w.target); err != nil {
+	if err := a.confirmLocks(target); err != nil {
 		return err
 	}
 	var checked []int
@@ -375,7 +383,7 @@ func (a *Attempt) move(w *wave) error {
 			continue
 		}
 		checked = append(checked, s.shard)
-		if err := a.check(s.shard, v.seenOn(s.shard), v.at, w.target); err != nil {
+		if err := a.check(s.shard, v.seenOn(s.shard), v.at, target); err != nil {
 			return err
 		}
 	}
