@@ -38,7 +38,9 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 ## Wrong guesses
 
 - **That `pg_locks` tells whose a subtransaction is.** It does while that runs. One that has ended looks like anybody's, and the generator found it within 700 transactions: a neighbour's `ROLLBACK TO` had locked rows of that neighbour's last commit. A statement inside a savepoint now first writes its branch's number to the WAL.
-- **That a false floor was the only way.** A shard moved the snapshot just in case when a branch began, and another shard's branch could not follow. And an import left out commits that were still landing on other keys, which a later scan then lacked. Such a move is now made only when a named row has changed, and an import waits up to 250 ms for those commits.
+- **That a false floor was the only way.** A shard moved the snapshot just in case when a branch began, and another shard's branch could not follow. And an import left out commits that were still landing on other keys, which a later scan then lacked. Such a move is now made only when a named row has changed, and an import waits for those commits, for up to a second. With 250 ms, one transaction in 4,000 still restarted on a machine with eight times more work than cores.
+- **That the floor was the only thing that a lock did.** A transaction that began with an advisory lock took it at `READ COMMITTED`, to have its snapshot afterwards, and could then read no table on shard 0 that others were changing. Taking the snapshot first would restart it for that very lock. Its backend now passes the locks to its session, begins anew with an import, and takes them back.
+- **That only locks restart.** The description of a new statement failed its transaction if any DDL landed meanwhile, for want of a way to undo it. It leaves nothing to undo.
 - **That these waits could be for everybody.** A hold of the main job would pay for them, and never reads again. So gateways learn which transactions read nothing after their first write, as they learn which need no snapshot.
 
 ## What is not exact
@@ -46,6 +48,7 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 - Keys are compared by their bytes, for types that have one form of each value. An expression such as `lower(email)` is not computed, since a user's function would have to run on dead rows as the superuser. That is `computed-key-restarts`.
 - Code with an exception handler ends subtransactions that do not sign. Those of others' code, in the same instant, count as its own.
 - A deferred key counts as taken from whoever may have freed one, if `SET CONSTRAINTS` checks it early.
+- A transaction that starts with DDL, or that a habit has misjudged, has a branch at `READ COMMITTED`. Its reads of what it has written are compared by table and shard key.
 - A lock on one partition counts for its whole tree.
 - The pages cannot be read while somebody waits for `ACCESS EXCLUSIVE` on their table.
 

@@ -54,6 +54,8 @@ A later write of the same batch does not wait for such a read. If it has failed 
 
 A read counted from its snapshot even if the lock had ended before the read began. That restarted more than the rule needs. The shard now tells the last such time before each read, and the read counts from then once the snapshot has moved there. The move is checked as any other. It is made only for a transaction that writes: before its first write, or else before its commit, since a branch cannot follow a move.
 
+The first form went by the roots of partitions, and by all tables for code. The generator of disjoint transactions then restarted for locks that the rule would have let pass. Only a table that was surely read counts now.
+
 The time must be taken before the read. One from its end could be that of a locker who came next, and who would then miss the reader's commit.
 
 ## Costs

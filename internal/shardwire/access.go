@@ -67,6 +67,8 @@ type Access struct {
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
 
+	// Advises says that it takes advisory locks, and leaves nothing else in its transaction. It is not sent.
+	Advises bool `json:"-" wire:"-"`
 	// Uses names its tables exactly, with or without Proved, but for those of dynamic SQL. It is not sent: the gateway keeps it for the commit.
 	Uses []TableUse `json:"-" wire:"-"`
 

@@ -220,6 +220,8 @@ const (
 	// Reserves, in place of statements, has new writers of what the View's Seen writes wait for the branch's next statements. The
 	// answer comes once the present ones have ended, or after a second.
 	Reserves
+	// Restarts, under Exact or Movable, makes an imported branch of a native one that has only taken advisory locks. It keeps those.
+	Restarts
 )
 
 // Has reports whether any of the given flags is set.
@@ -291,7 +293,7 @@ func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.No
 // MayLockRows reports whether s may lock or write any.
 func (s *Statement) MayLockRows() bool {
 	a := &s.Access
-	return s.Changes() && (a.Writes != "" || a.Refers != "" || a.Locks != "" && !a.LocksTables() || !a.Proved() && !(a.Blind && a.NoCode))
+	return s.Changes() && (a.Writes != "" || a.Refers != "" || a.Locks != "" && !a.LocksTables() || !a.Proved() && (!a.Blind || !a.NoCode))
 }
 
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.

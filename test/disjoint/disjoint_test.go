@@ -116,7 +116,7 @@ func (c *client) transact(more func(steps int) bool) {
 	}
 	if err != nil {
 		c.failures.Add(1)
-		c.run.Errorf("client %d: %v, after\n%s", c.owner, err, strings.Join(c.sent[max(0, len(c.sent)-12):], "\n"))
+		c.Errorf("client %d: %v, after\n%s", c.owner, err, strings.Join(c.sent[max(0, len(c.sent)-12):], "\n"))
 	}
 	if !commits || err != nil {
 		_, _ = c.try("ROLLBACK") // the next BEGIN shows any trouble
@@ -150,7 +150,7 @@ func (c *client) maintain() {
 		sql := c.fill(maintenance[c.random.IntN(len(maintenance))], schemas[c.random.IntN(len(schemas))])
 		if _, err := c.try(sql); err != nil {
 			c.failures.Add(1)
-			c.run.Errorf("%s: %v", sql, err)
+			c.Errorf("%s: %v", sql, err)
 		}
 		time.Sleep(200 * time.Millisecond)
 	}

@@ -96,9 +96,9 @@ var actions = []action{
 	{"DELETE FROM @jobs" + ownRows, unchecked},
 	{"UPDATE @notes SET body = 'note $new'" + ownRow, unchecked},
 
-	{"SELECT FROM @carts LIMIT 0; SELECT pg_advisory_xact_lock($me)", unchecked},
-	{"SELECT FROM @carts LIMIT 0; SELECT pg_advisory_xact_lock_shared(-1)", unchecked},
-	{"LOCK @carts IN ROW EXCLUSIVE MODE", unchecked},
+	{"SELECT pg_advisory_xact_lock($me)", unchecked},
+	{"SELECT pg_advisory_xact_lock_shared(-1)", unchecked},
+	{"SELECT FROM @carts LIMIT 0; LOCK @carts IN ROW EXCLUSIVE MODE", unchecked},
 }
 
 func eightProducts() (values string) {

@@ -107,7 +107,9 @@ func (b *branch) runShared() {
 
 func (b *branch) runPipeline() {
 	job, result := &b.Job, &b.Result
-	if job.Begin != core.Continue {
+	if job.KeepsAdvisory && b.backend != nil {
+		b.backend.repeatable, b.backend.snapshot, b.backend.savepoints = true, b.importView(job.View), nil
+	} else if job.Begin != core.Continue {
 		b.begin()
 	}
 	if b.backend == nil {

@@ -125,7 +125,7 @@ func (o *op) access() shardwire.Access {
 			a.Mode, a.Writes = shardwire.AccessExclusive, table
 		}
 	}
-	a.Uses = o.uses()
+	a.Uses, a.Advises = o.uses(), o.verb == lockAdvisory
 	return a
 }
 

@@ -100,3 +100,24 @@ func TestKeysThatShardsDoNotCompare(t *testing.T) {
 	n := neighbours{ownedRows + "CREATE UNIQUE INDEX ON t (lower(name))", between(insertDrawn), between(deleteOwn)}
 	testcluster.KnownBug(t, "computed-key-restarts", n.restarts(t, c) > 0)
 }
+
+// Its branch takes the locks before the snapshot, and must keep them while it gets that.
+func TestATransactionThatStartsWithAdvisoryLocksReadsABusyTable(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	s, other := c.Session(t, 0), c.Session(t, 0)
+	s.Run(unnamedRows)
+	const tries = `SELECT pg_try_advisory_xact_lock(-5000000000), pg_try_advisory_xact_lock(-1, 2), pg_try_advisory_xact_lock(3),
+		pg_try_advisory_xact_lock_shared(3), pg_try_advisory_xact_lock(4, -4), pg_try_advisory_xact_lock_shared(4, -4)`
+	for _, next := range []string{"SELECT FROM t", "UPDATE t SET n = 1 WHERE id = 1", "SAVEPOINT s; " + updateFirst + "; ROLLBACK TO s"} {
+		s.RunEach("BEGIN", "SELECT pg_advisory_xact_lock(-5000000000)", "SET LOCAL application_name = 'kept'",
+			"SELECT pg_advisory_xact_lock(-1, 2), pg_advisory_xact_lock_shared(3), pg_advisory_xact_lock_shared(4, -4)", next)
+		before := s.Run("SELECT count(*) FROM t")
+		other.Run("INSERT INTO t SELECT max(id) + 1 FROM t")
+		other.Want("f|f|f|t|f|t", tries)
+		s.Want(before+"|kept", updateFirst+"; SELECT count(*), current_setting('application_name') FROM t")
+		s.Run("COMMIT")
+		other.Want("t|t|t|t|t|t", tries)
+	}
+	s.RunEach("BEGIN", "SELECT pg_advisory_xact_lock(1), lo_from_bytea(4711, 'kept')", "SELECT FROM t", "COMMIT")
+	s.Want("kept", "SELECT encode(lo_get(4711), 'escape')")
+}

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -41,6 +42,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	if access.Blind = a.blind(); access.Locks != "" {
 		access.Mode = a.lockMode()
 	}
+	access.Advises = access.Proof == shardwire.Shares && access.Blind && access.NoCode && a.onlyAdvises()
 	if lock := a.advisoryKey(); lock != nil {
 		access.LocksRow = true
 		return access, lock
@@ -148,6 +150,13 @@ func (a *analysis) steady() (tables shardwire.Tables) {
 		}
 	}
 	return tables
+}
+
+// onlyAdvises reports whether the statement uses no table, and calls nothing that changes anything but for a transaction's advisory locks.
+func (a *analysis) onlyAdvises() bool {
+	return a.reach.Holds && len(a.bound.Tables) == 0 && !tree.Any(a.node, func(n *pg.Node) bool {
+		return n.GetFuncCall() != nil && !strings.Contains(tree.Builtin(n), "_advisory_xact_lock") && a.traits(n).effects.Writes
+	})
 }
 
 // advisoryKey names the lock of a statement that does nothing but wait for an exclusive advisory lock, so that it can queue as for a row.

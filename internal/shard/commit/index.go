@@ -71,10 +71,10 @@ func (g *generation) raise(p place, row shardwire.Row, at timestamp.Timestamp) {
 	}
 	hash := p.hash()
 	c := g.cells[hash]
-	switch key := row.Key(); {
-	case key == 0:
+	switch key := row.Key(); key {
+	case 0:
 		c.other = timestamp.Max(c.other, at)
-	case key == c.key:
+	case c.key:
 		c.named = timestamp.Max(c.named, at)
 	default:
 		c = cell{named: at, other: timestamp.Max(c.other, c.named), key: key}

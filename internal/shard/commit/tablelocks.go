@@ -191,11 +191,17 @@ func (l *Ledger) MissedLocker(s *Sight, from int) bool {
 }
 
 // Unlocked returns Done.Unlocked for statements that are about to be looked at.
-func (l *Ledger) Unlocked(statements []shardwire.Statement, at timestamp.Timestamp) (last timestamp.Timestamp) {
-	for i := 0; i < len(statements) && at.Less(l.tables.unreadable.last); i++ {
-		last = timestamp.Max(last, l.tables.unreadable.after(TouchOf(&statements[i]).Reads, at))
+func (l *Ledger) Unlocked(session uint64, statements []shardwire.Statement, at timestamp.Timestamp) (last timestamp.Timestamp) {
+	for i := 0; i < len(statements) && at.Less(l.tables.lastStrong); i++ {
+		s := &statements[i]
+		if s.Blind() || s.Pins() || !s.Access.Proved() || s.Access.Reads.Endless() {
+			continue
+		}
+		for table := range s.Access.Reads.OIDs() {
+			last = timestamp.Max(last, l.tables.lastLocker(session, shardwire.TableLock{Table: table, Mode: shardwire.AccessShare}))
+		}
 	}
-	return last
+	return above(last, at)
 }
 
 // HeldAt returns Done.HeldAt for a branch whose statements have just run.

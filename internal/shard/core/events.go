@@ -191,6 +191,8 @@ type Job struct {
 	// ReadOnly says that of the transaction which the Job begins, or commits.
 	ReadOnly bool
 	View     snapshot.View
+	// KeepsAdvisory, with BeginImported, first ends the backend's transaction, and carries its advisory locks over.
+	KeepsAdvisory bool
 	// OldSchema says that View is older than the schema, so that no plan cached since may be used.
 	OldSchema bool
 	// Savepoint, unless zero, numbers one to set before the Statements, or to go back to.

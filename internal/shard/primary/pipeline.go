@@ -142,6 +142,12 @@ func (p *pipeline) queueBegin() *core.Failure {
 	case core.BeginPostponed:
 		p.own(ignored, pick(readOnly, beginImportedReadOnly, beginImported))
 	case core.BeginImported:
+		if job.KeepsAdvisory {
+			if f := p.restart(); f != nil {
+				return f
+			}
+			break
+		}
 		p.own(ignored, pick(readOnly, beginImportedReadOnly, beginImported))
 		if err := backend.QueueImport(job.View.AppendFile(make([]byte, 0, 512), p.holder.source)); err != nil {
 			return core.Restart(shardwire.Unavailable, "the shard cannot write a snapshot file: "+err.Error())

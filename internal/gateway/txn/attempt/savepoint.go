@@ -159,7 +159,7 @@ func (a *Attempt) rewindBranches() error {
 			statement := savepointStatement("ROLLBACK TO", depth)
 			statement.Options = shardwire.Rewinds
 			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s), TableLocks: a.tables.nominal()})
-		case s.failure != nil && s.call.began && slices.Contains(s.call.savepoints, a.savepoints.open[depth].serial):
+		case s.failure != nil && s.call.began && !s.restarts && slices.Contains(s.call.savepoints, a.savepoints.open[depth].serial):
 			a.close(s) // it has nothing from before the savepoint
 		case s.failure != nil:
 			return Restart("a statement failed before its savepoint was set")

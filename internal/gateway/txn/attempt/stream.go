@@ -24,6 +24,8 @@ type Stream struct {
 	// holds says that a statement may have left something, and private in which tables.
 	holds   bool
 	private shardwire.Tables
+	// advisory says that it has only taken such locks, before the snapshot, and restarts that it has been made unbegun again for that.
+	advisory, restarts bool
 	// These are as the shard has reported them. durable stands for HasXid and Drew.
 	joins, durable, unsettled bool
 	// held says that the shard holds commits back for the attempt.
@@ -152,6 +154,9 @@ func (a *Attempt) send(c *Call) {
 	r.Flags = r.Flags&^shardwire.OnlyLocks | a.flags | o.Flags
 	if !a.wroteRows {
 		r.Flags |= shardwire.OnlyLocks
+	}
+	if mode := r.View.Mode; s.restarts && s.kind == unbegun && (mode == shardwire.Exact || mode == shardwire.Movable) && !r.Flags.Has(shardwire.Native) {
+		r.Flags |= shardwire.Restarts
 	}
 	if a.trips >= manyTrips {
 		r.Flags |= shardwire.Pressed
@@ -303,6 +308,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 			s.base = timestamp.Max(r.View.At, done.At)
 		}
 	}
+	s.noteAdvisory(c)
 	for i := range r.Statements {
 		statement := &r.Statements[i]
 		if !statement.Changes() {

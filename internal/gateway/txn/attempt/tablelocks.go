@@ -142,6 +142,16 @@ func (c *Call) reads(yield func(shardwire.TableUse) bool) {
 	}
 }
 
+// surelyReads reports whether a call has read all the tables that it may.
+func (c *Call) surelyReads() (sure bool) {
+	for use := range c.reads {
+		if sure = !use.Unsure; !sure {
+			break
+		}
+	}
+	return sure
+}
+
 // needsList reports whether only PostgreSQL can tell which further tables a call reads.
 func (a *Attempt) needsList(c *Call) bool {
 	if !a.mayWrite(c.Run) {
@@ -165,8 +175,8 @@ func (a *Attempt) noteReads(c *Call, done *shardwire.Done, at timestamp.Timestam
 		}
 	}
 	l := heldLock{savepoint: a.savepoints.lastSerial}
-	if done != nil && done.Failure == shardwire.None && a.level == RepeatableRead {
-		l.since = done.Unlocked
+	if done != nil && done.Failure == shardwire.None && a.level == RepeatableRead && at.Less(done.Unlocked) && c.surelyReads() {
+		l.since, a.view.unlocked = done.Unlocked, timestamp.Max(a.view.unlocked, done.Unlocked)
 	}
 	for use := range c.reads {
 		if !use.Unsure || locked == nil || locked[use.Table] {

@@ -149,11 +149,14 @@ func (a *Attempt) chooseSight(r *Run) error {
 		return nil
 	}
 	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
-	if exempt && a.view.postponed() && !a.pinsInParallel(r) {
+	// After advisory locks alone, only a habit is reason to put the snapshot off further.
+	advised := !a.view.unseeing && !r.Statements[w.from].onlyLocks() && slices.ContainsFunc(a.streams, a.mayRestart)
+	if exempt && a.view.postponed() && !a.pinsInParallel(r) && !advised {
 		w.sight = unneeded
 		return nil
 	}
 	w.sight = shared
+	a.restartBranches()
 	if exempt || !a.view.late || len(a.view.seen) > 0 || !r.Alone {
 		return nil
 	}
@@ -330,7 +333,6 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 		return
 	}
 	v.floor = timestamp.Max(v.floor, done.Floor)
-	v.unlocked = timestamp.Max(v.unlocked, done.Unlocked)
 	v.missed = v.missed || done.Missed
 	c.missed, c.at = done.Missed, timestamp.Max(c.request.View.At, done.At)
 	c.recent = done.Recent
