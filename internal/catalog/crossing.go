@@ -20,6 +20,8 @@ type Crossing struct {
 	ID string
 	// From and To are the child's and the parent's side.
 	From, To KeySide
+	// Depth is the longest chain of keys within shards that leads up from the child, short of a cycle.
+	Depth int
 }
 
 // IsWatched reports whether shards have the right triggers. A partition that has partitions needs none.
@@ -113,13 +115,14 @@ func (c *Catalog) deriveCrossings() {
 	for _, child := range c.relations {
 		child.refers, child.referred = nil, nil
 	}
+	depths := map[*Relation]int{}
 	for _, child := range c.relations {
 		for _, k := range child.ForeignKeys {
 			parent := c.relationByOID[k.Parent]
 			if parent == nil || !Crosses(child, parent, k) {
 				continue
 			}
-			x := &Crossing{ForeignKey: k, From: sideOf(child, k.Columns), To: sideOf(parent, k.ParentColumns)}
+			x := &Crossing{ForeignKey: k, From: sideOf(child, k.Columns), To: sideOf(parent, k.ParentColumns), Depth: c.depth(child, depths)}
 			defining := fmt.Appendf(nil, "%d %q %q %q %v", child.OID, k.Name, k.Columns, k.ParentColumns, []any{k.OnDelete, k.OnUpdate, k.Deferrable, k.Deferred, k.Inherited})
 			for _, column := range slices.Concat(x.From.Columns, x.To.Columns) {
 				defining = fmt.Appendf(defining, " %d", column.Base.OID)
@@ -128,6 +131,22 @@ func (c *Catalog) deriveCrossings() {
 			c.crossings[x.ID], child.refers, parent.referred = x, append(child.refers, x), append(parent.referred, x)
 		}
 	}
+}
+
+// depth follows only the keys that shards check themselves.
+func (c *Catalog) depth(r *Relation, known map[*Relation]int) int {
+	depth, ok := known[r]
+	if ok {
+		return depth
+	}
+	known[r] = 0
+	for _, k := range r.ForeignKeys {
+		if parent := c.relationByOID[k.Parent]; parent != nil && parent != r && !Crosses(r, parent, k) {
+			depth = max(depth, c.depth(parent, known)+1)
+		}
+	}
+	known[r] = depth
+	return depth
 }
 
 // Acts reports whether a write of these kinds to the parent may change children.

@@ -156,8 +156,6 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 	}
 
 	waiting := map[string]string{
-		"SELECT count(*) FROM visible":   "999",
-		"SELECT count(xmin) FROM t":      "999",
 		"DELETE FROM kinds WHERE id = 2": "DELETE 1",
 		"UPDATE copied SET v = 1":        "UPDATE 0",
 	}
@@ -166,10 +164,11 @@ func TestNothingMeetsTheOtherHalfsRows(t *testing.T) {
 		answers[sql] = c.Session(t, 0).Start(sql)
 	}
 	s.Run("INSERT INTO watched VALUES (%d)", low)
-	s.Run("SET statement_timeout = '300ms'")
 	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(fmt.Sprintln(low)), "COPY watched FROM STDIN")
-	testcluster.WantError(t, err, "57014")
-	s.Fails("57014", "SELECT count(*) FROM visible", "CREATE INDEX ON t (v)")
+	testcluster.Check(t, err)
+	s.Want("999; 999", "SELECT count(*) FROM visible; SELECT count(xmin) FROM t")
+	s.Run("SET statement_timeout = '300ms'")
+	s.Fails("57014", "DELETE FROM kinds WHERE id = 2", "CREATE INDEX ON t (v)")
 	obstacle.Run("ROLLBACK")
 	for sql, want := range waiting {
 		if got, err := answers[sql](); got != want {

@@ -26,6 +26,8 @@ type keyWrites struct {
 	deferring map[int]bool
 	// acting says that the checker's next parts are a foreign key's action.
 	acting bool
+	// midway says that the statement has steps left, which need its snapshot.
+	midway bool
 	result checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error

@@ -135,6 +135,7 @@ func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
 	if r.env.Catalog.Deferrable {
 		b.Flags = shardwire.Deferrable
 	}
+	b.More = r.keyWrites.midway
 	if w := r.keyWrites; w.acting {
 		w.acting, b.Times = false, r.times
 		for i := range parts {

@@ -17,6 +17,8 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 	if e.onlyPlans || len(own) == 0 {
 		return own, true, nil
 	}
+	r.keyWrites.midway = true
+	defer func() { r.keyWrites.midway = false }()
 	// The statement's earlier steps may have changed these keys.
 	if err := r.updateEntries(); err != nil {
 		return nil, false, err

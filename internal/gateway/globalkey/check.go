@@ -165,7 +165,7 @@ const maxSubjects = 10_000
 func (c *Checker) enforceAll(notes []note) error {
 	// PostgreSQL takes a table's keys by their age, which only shows in the error if several are broken.
 	order := func(a, b note) int {
-		return cmp.Or(cmp.Compare(a.event, b.event), cmp.Compare(a.crossing.Place, b.crossing.Place), cmp.Compare(a.crossing.ID, b.crossing.ID))
+		return cmp.Or(cmp.Compare(a.event, b.event), cmp.Compare(b.depth(), a.depth()), cmp.Compare(a.crossing.Place, b.crossing.Place), cmp.Compare(a.crossing.ID, b.crossing.ID))
 	}
 	slices.SortStableFunc(notes, order)
 	for len(notes) > 0 {
@@ -179,6 +179,15 @@ func (c *Checker) enforceAll(notes []note) error {
 		}
 	}
 	return nil
+}
+
+// depth puts the action on a table before that on a table to which it refers. A shard checks that key at the end of each
+// action, where PostgreSQL would wait for them all.
+func (n note) depth() int {
+	if n.event == deleted || n.event == updated {
+		return n.crossing.Depth
+	}
+	return 0
 }
 
 // take gets a page from each source that may have the earliest event. It also returns the sources that are left.

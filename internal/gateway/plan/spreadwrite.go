@@ -167,6 +167,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		}
 		if deal.Upsert = upsert; upsert != nil {
 			f.insert.ofValues, f.insert.inRuns, f.insert.inPieces = false, false, false
+			f.byLocks = b.caller.ReadsCommitted // or commits would be held back while it waits for their values
 		}
 	}
 	return f, err
