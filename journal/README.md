@@ -28,6 +28,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
 | | [page-bounds](page-bounds.md) | What may a page be compared with as it is read, with no false alarm? |
 | | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
+| | [missing-files](missing-files.md) | How does a lost file stop an answer, when stored code can catch its error? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
 | | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |
@@ -68,6 +69,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
 | | [tail](tail.md) | What makes the main job's p99, and which ways of scheduling lost? |
+| | [background-work](background-work.md) | Which background work delays the peak, and why do low weights not help? |
 | | [first-core-figures](first-core-figures.md) | How did 0.1.0 compare with Citus? |
 | | [baseline](baseline.md) | What did the first working version do? |
 | | [contention-388c4e5](contention-388c4e5.md) | What did the first release do under contention and overload? |

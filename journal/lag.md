@@ -66,6 +66,8 @@ A former primary that has read for a second reports as *unread*, and goes on rea
 
 That makes a member report twice in a term, and it may have won by its first report. So it leads only if its second fence has found no less. The simulation has that as a planted bug.
 
+With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on busy cores, when 56 MiB had been read. At first it took 44 s, although the shard had long served: `up` waited for every member, and now leaves out one that reads.
+
 ## What is left
 
 - With another member down, the former primary is needed for every commit, and the shard waits for its reading.

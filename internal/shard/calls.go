@@ -50,6 +50,8 @@ type Status struct {
 	Unsound bool `json:"unsound,omitempty"`
 	// Isolated means that it has long been out of touch: as a primary with both standbys, else with any primary.
 	Isolated bool `json:"isolated,omitempty"`
+	// Reading means that it is a former primary that reads its changed files, which takes as long as they are large.
+	Reading bool `json:"reading,omitempty"`
 	// Restarting means that the member waits for its turn to restart PostgreSQL.
 	Restarting bool `json:"restarting,omitempty"`
 	// Forming means that a split has yet to give the shard any keys. Copied is how many bytes of the parent a copy has so far.
@@ -132,6 +134,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	status.PageGuard, status.PageGuardReason = n.postgres.Guard()
 	status.Term, status.State = n.status.Term, n.status.Task.String()
 	status.Primary, status.CaughtUp = n.status.Serving, n.status.CaughtUp
+	status.Reading = n.status.Unread
 	status.LagBytes, status.LagSeconds = n.lag.Bytes, n.lag.Time.Seconds()
 	if problem := lagging(n.lag); problem != "" {
 		status.CaughtUp, status.Problem = false, cmp.Or(status.Problem, problem)

@@ -178,6 +178,8 @@ type Status struct {
 	CaughtUp bool
 	// Isolated means that it has long been of no use: as a leader for want of a standby, else for want of a leader.
 	Isolated bool
+	// Unread means that it was the primary, and has not led or followed since a Fence left its files to be read.
+	Unread bool
 	// DataLost means that this member's election found no copy of the shard's data.
 	DataLost bool
 	// Replaced means that a later incarnation has started, so this one should stop.
@@ -196,7 +198,7 @@ func (m *Member) Status() Status {
 	// Without a leader it still counts toward an election, if anybody is there to hold one.
 	counts := m.role == Leader || !isolated || m.leader == ID{} && heard
 	return Status{
-		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost, Isolated: isolated,
+		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost, Isolated: isolated, Unread: m.unread && !m.serving,
 		Serving:  m.role == Leader && m.serving && !m.resigning,
 		CaughtUp: m.floor.Trusted() && !m.unable && counts && (m.leader == ID{} || m.attached),
 		Replaced: m.roster[m.id.Index] > m.id.Incarnation,

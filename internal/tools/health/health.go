@@ -87,6 +87,8 @@ type Member struct {
 	InDoubt      int     `json:"in_doubt"`
 	// Unsound means that the member could not serve as it is.
 	Unsound bool `json:"unsound,omitempty"`
+	// Reading means that it was the primary, and reads its changed files before it follows.
+	Reading bool `json:"reading,omitempty"`
 	// Forming means that a split has yet to give the member's shard any keys.
 	Forming bool `json:"forming,omitempty"`
 	// PageGuard and PageGuardReason are empty unless the member has said.
@@ -158,7 +160,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound && !s.Isolated, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.LagBytes, s.LagSeconds, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.LagBytes, s.LagSeconds, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Reading, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
 		}
 	case Meta:
 		var s meta.Status

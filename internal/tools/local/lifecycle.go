@@ -56,7 +56,7 @@ func (c *Cluster) up(ctx context.Context) (started []Node, err error) {
 	if err := c.await(ctx, limit, c.serving); err != nil {
 		return started, err
 	}
-	if err := c.await(ctx, settleLimit, settled); !errors.Is(err, context.DeadlineExceeded) {
+	if err := c.await(ctx, settleLimit, settledButForReaders); !errors.Is(err, context.DeadlineExceeded) {
 		return started, err
 	}
 	return started, nil
@@ -225,6 +225,12 @@ func settled(r health.Report) error {
 		}
 	}
 	return nil
+}
+
+// settledButForReaders does not wait for a former primary that reads its files, since that time grows with the data.
+func settledButForReaders(r health.Report) error {
+	r.Nodes = slices.DeleteFunc(slices.Clone(r.Nodes), func(n health.Node) bool { return n.Member != nil && n.Reading })
+	return settled(r)
 }
 
 func lastLine(path string) string {
