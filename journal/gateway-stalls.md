@@ -22,7 +22,15 @@ One gateway with 1,250 sessions at 1,500 statements a second, on a crowded machi
 
 The runtime does not say when it is about to collect, so the gateway starts each cycle itself, a little early. `runtime.GC` sweeps too, beside the runtime's sweeper, which is why two threads would not do. The threads are borrowed for some tens of milliseconds, and `cores` does not count that time as load.
 
-Less garbage would make cycles rarer still. A statement leaves about 950 bytes in 9 objects, half of them the streams and calls of its attempt. Late messages from a shard still point to those, so using them again risks giving one transaction another's answer, for about 2% of a gateway's time. That was not built.
+In the main job at 13,000 statements a second, **the stalls got shorter and did not end.** Two clusters ran side by side, each with one gateway of either kind, for 130 s and then 45 s. These are the probe's slowest 20 answers in a row in each run, in ms, where those of a median second took 13 to 17:
+
+| One thread | Three |
+| --- | --- |
+| 257, 213, 122, 216 | 191, 143, 69, 62 |
+
+Those moments were not matched with collections, so some may have other causes. On a full machine, borrowed threads have to wait for processors too. Taking the gateways out of the batch class, in one cluster's second run, cut their wait for a processor from 57 to 11 µs a statement, and shortened neither the probe's times nor the p99.
+
+Less garbage would make cycles rarer still. A statement leaves 950 to 1,350 bytes in 9 to 12 objects, half of them the streams and calls of its attempt. Late messages from a shard still point to those, so using them again risks giving one transaction another's answer, for about 2% of a gateway's time. That was not built.
 
 ## A large result did the same
 

@@ -136,7 +136,7 @@ One client's point read is about 13% slower, and three quarters of its extra pro
 
 ## A third pass, in the open loop
 
-The aim was the skeleton's 30 to 45 µs. It was missed by far, and no change here moved the figure by more than the noise. On an idle machine the main job costs the gateways 143, 117 and 106 µs a statement at 7,000, 10,000 and 13,000 statements a second, with 0.95, 0.7 and 0.4 wake-ups. The skeleton's figure is from a closed loop at about 40,000, where it hardly ever sleeps. It has not been run at these rates.
+The aim was the skeleton's 30 to 45 µs. It was missed by far, and no change here moved the figure by more than the noise. On an idle machine the main job costs the gateways 143, 117 and 106 µs a statement at 7,000, 10,000 and 13,000 statements a second, with 0.95, 0.7 and 0.4 wake-ups. That was at commit 487b6994. At e4b77ae3, with the [beat](beat.md), it was 124 to 127 µs at 13,000, while the whole cluster's fell from 630 to 580. The skeleton's figure is from a closed loop at about 40,000, where it hardly ever sleeps. It has not been run at these rates.
 
 One gateway at 3,500 statements a second, alone on a core of a crowded machine, took 125 µs:
 

@@ -42,4 +42,6 @@ The main job at commit 487b6994: 8 shards of 3 on ten cores, scale 0.125, 2,500 
 - **The audit's second** was among the five worst in five runs of six.
 - **Two stalls of the gateway** followed from it: see [that entry](gateway-stalls.md).
 
+At e4b77ae3 and 13,000 statements a second, the multi-shard p99 was 82 ms in both clusters over 130 s, and then 55 and 59 over 45 s. `link` was still the longest wait of half the late ones in the long runs, and `durability` and `prepare` of a fifth each. Each gateway's one thread was then over 80% busy.
+
 Its first figures were wrong in one way. Some 25 s of `backend` and `gateway` in each run put up to 200 ms into the mean of the late. That is the length of an export, which the planner had apparently not foreseen as large. A result over 1 MiB now leaves its transaction out too.
