@@ -93,7 +93,7 @@ func (f *Footprint) Altering() Footprint {
 // Concerns reports whether f, which Altering gave, may have changed what a statement's plan rests on.
 func (f *Footprint) Concerns(s shardwire.Statement) bool {
 	a := &s.Access
-	return !a.NoCode || a.LocksTables() || s.Options&shardwire.Describe != 0 || f.Alters(s)
+	return !a.NoCode || s.Options&shardwire.Describe != 0 || f.Alters(s)
 }
 
 // Alters reports whether f, which Altering gave, may have changed one of the tables that a statement reaches, or any code.

@@ -59,7 +59,7 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 func (c *Core) outlives(r *shardwire.Request) bool {
 	return r.Schema == c.version() || !c.missed(r, func(e *commit.Entry) bool {
 		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
-			return concerns(e, s) && (e.ChangesCode || s.Access.LocksTables() || s.Options&shardwire.Describe != 0 || alters(e, s))
+			return concerns(e, s) && (e.ChangesCode || s.Access.LocksTables() && !s.Access.NoCode || s.Options&shardwire.Describe != 0 || alters(e, s))
 		})
 	})
 }
@@ -67,7 +67,7 @@ func (c *Core) outlives(r *shardwire.Request) bool {
 // concerns and alters are the footprint's, but that a change of code alone matters to all that runs code, and to nothing else.
 func concerns(e *commit.Entry, s shardwire.Statement) bool {
 	if e.ChangesOnlyCode() {
-		return alters(e, s) || s.Access.LocksTables() || s.Options&shardwire.Describe != 0
+		return alters(e, s) || s.Options&shardwire.Describe != 0
 	}
 	return e.Concerns(s)
 }

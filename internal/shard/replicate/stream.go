@@ -165,16 +165,7 @@ func (s *Stream) Await(ctx context.Context, upTo wal.LSN) error {
 
 // Sync returns once all that PostgreSQL had logged before the call is durable.
 func (s *Stream) Sync(ctx context.Context) error {
-	var asked uint64
-	s.change(func() {
-		s.flushesAsked++
-		asked = s.flushesAsked
-	})
-	var flushed wal.LSN
-	err := s.await(ctx, func() bool {
-		flushed = s.schedule.flushed
-		return s.flushesDone >= asked
-	})
+	flushed, err := s.Flush(ctx)
 	if err != nil {
 		return err
 	}

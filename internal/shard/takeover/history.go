@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxEvents bounds the locks and changes that a History keeps, at 48 bytes each. Past it the oldest commits are forgotten.
+	// maxEvents bounds the locks and changes that a History keeps, at 40 bytes each. Past it the oldest commits are forgotten.
 	maxEvents = 1 << 21
+	// transactionSize is how many events take as much memory as a transaction itself.
+	transactionSize = 5
 	// maxInserts bounds those of one transaction, which count only while its statement is in question.
 	maxInserts = 1 << 17
 
@@ -61,7 +63,7 @@ type History struct {
 	ended []*transaction
 	// sharers has the open transactions whose locks on a version pass to the next, when another updates it.
 	sharers map[wal.Tuple][]uint32
-	// size counts the events and inserts, and one for each transaction.
+	// size counts the events and inserts, and the transactions that have ended.
 	size int
 	// forgotten is the last xid of which something may be missing.
 	forgotten uint32
@@ -157,7 +159,7 @@ func (h *History) end(r *wal.Record) {
 		ending.EachDropped(func(relation wal.Relation) { t.dropped = append(t.dropped, relation.Number) })
 	}
 	if t.events != nil || t.inserts != nil || t.dropped != nil || t.lostEvents || t.aborted && t.lostInserts != 0 {
-		h.size++
+		h.size += transactionSize
 		h.ended = append(h.ended, t)
 	}
 }
@@ -179,7 +181,7 @@ func (h *History) close(xid uint32) *transaction {
 func (h *History) forgetOldest() {
 	t := h.ended[0]
 	h.ended[0], h.ended = nil, h.ended[1:]
-	h.size -= len(t.events) + len(t.inserts) + 1
+	h.size -= len(t.events) + len(t.inserts) + transactionSize
 	if precedes(h.forgotten, t.xid) {
 		h.forgotten = t.xid
 	}

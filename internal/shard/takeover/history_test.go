@@ -82,7 +82,7 @@ func TestAHistoryStaysWithinItsLimitAndSaysWhatItLacks(t *testing.T) {
 		s.update(holder, 2, 3)
 	}
 	s.commit(holder)
-	if s.size > maxEvents+1 {
+	if s.size > maxEvents+transactionSize {
 		t.Errorf("it keeps %d events", s.size)
 	}
 	if s.lock(asker, 1, forUpdate); !errors.Is(s.ask(), ErrForgotten) {
