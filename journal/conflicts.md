@@ -37,6 +37,7 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 
 ## Wrong guesses
 
+- **That an update's old page is its record's last.** A model testing this on PostgreSQL 18.6 got orphans after `VACUUM`: that release adds the visibility map's pages to the record, so the doubt was cleared for the wrong row. Pages now go by their ids. `TestATakerSeesTheHolderOfARowOnAVacuumedPage` shows it there, and not on 15.
 - **That `pg_locks` tells whose a subtransaction is.** It does while that runs. One that has ended looks like anybody's, and the generator found it within 700 transactions: a neighbour's `ROLLBACK TO` had locked rows of that neighbour's last commit. A statement inside a savepoint now first writes its branch's number to the WAL.
 - **That a false floor was the only way.** A shard moved the snapshot just in case when a branch began, and another shard's branch could not follow. And an import left out commits that were still landing on other keys, which a later scan then lacked. Such a move is now made only when a named row has changed, and an import waits for those commits, for up to a second. With 250 ms, one transaction in 4,000 still restarted on a machine with eight times more work than cores.
 - **That the floor was the only thing that a lock did.** A transaction that began with an advisory lock took it at `READ COMMITTED`, to have its snapshot afterwards, and could then read no table on shard 0 that others were changing. Taking the snapshot first would restart it for that very lock. Its backend now passes the locks to its session, begins anew with an import, and takes them back.

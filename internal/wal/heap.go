@@ -87,7 +87,12 @@ func (r *Record) EachRow(visit func(RowEvent)) bool {
 	if len(data) < size || len(r.Blocks) == 0 {
 		return false
 	}
-	first, last := &r.Blocks[0], &r.Blocks[len(r.Blocks)-1]
+	// An update names the page that it leaves only if that is another. Later blocks, if any, are the visibility map's.
+	const oldPage = 1
+	first, old := &r.Blocks[0], &r.Blocks[0]
+	if len(r.Blocks) > 1 && r.Blocks[1].ID == oldPage {
+		old = &r.Blocks[1]
+	}
 	switch {
 	case r.Manager == Heap2Manager && e.Action == Insert:
 		return first.eachInserted(int(order.Uint16(data[2:])), data[size:], r.Info&initsPage != 0, visit)
@@ -99,7 +104,7 @@ func (r *Record) EachRow(visit func(RowEvent)) bool {
 		e.Old = first.tuple(data[4:])
 		e.setLock(data[6])
 	default:
-		e.Old, e.New = last.tuple(data[4:]), first.tuple(data[12:])
+		e.Old, e.New = old.tuple(data[4:]), first.tuple(data[12:])
 		e.setLock(data[6])
 	}
 	visit(e)

@@ -84,7 +84,7 @@ var actions = []action{
 
 	{addOrder + " ON CONFLICT DO NOTHING; INSERT INTO @lines VALUES ($tenant, $spare, $me)", unchecked},
 	{"SAVEPOINT s; " + addOrder + "; ROLLBACK TO s; RELEASE s", mayFail},
-	{"INSERT INTO @orders SELECT $tenant, 1000 * $new + g, $me, $row, 'bulk $new ' || g FROM generate_series(1, 3) g", unchecked},
+	{"INSERT INTO @orders SELECT $tenant, 10 * $new + 10000 + g, $me, $row, 'bulk $new ' || g FROM generate_series(1, 3) g", unchecked},
 	{"UPDATE @orders SET code = 'changed $new' WHERE tenant = $tenant AND id = $spare", unchecked},
 	{"DELETE FROM @orders WHERE tenant = $tenant AND id = $spare", unchecked},
 	{"DELETE FROM @orders" + ownRows, unchecked},

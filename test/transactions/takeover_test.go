@@ -121,3 +121,19 @@ func TestATransactionThatStartsWithAdvisoryLocksReadsABusyTable(t *testing.T) {
 	s.RunEach("BEGIN", "SELECT pg_advisory_xact_lock(1), lo_from_bytea(4711, 'kept')", "SELECT FROM t", "COMMIT")
 	s.Want("kept", "SELECT encode(lo_get(4711), 'escape')")
 }
+
+// From PostgreSQL 18.6 on, the first update of a page that vacuum has marked logs the visibility map's page too.
+func TestATakerSeesTheHolderOfARowOnAVacuumedPage(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	taker, holder := c.Session(t, 0), c.Session(t, 0)
+	taker.RunEach("CREATE TABLE sold (id int); CREATE TABLE t (owner int, n int) WITH (fillfactor = 50)", "INSERT INTO t SELECT generate_series(1000, 1, -1)")
+	testcluster.Eventually(t, "the pages are marked", func() bool {
+		taker.Run("VACUUM t")
+		return taker.Run("SELECT relallvisible = relpages FROM pg_class WHERE oid = 't'::regclass") == "t"
+	})
+	taker.Run("BEGIN; DELETE FROM sold")
+	holder.Run("BEGIN; %s; INSERT INTO sold VALUES (1); COMMIT", lockFirst)
+	if sold, err := taker.Try("%s; SELECT count(*) FROM sold", updateFirst); sold != "1" && testcluster.SQLState(err) != "40001" {
+		t.Errorf("the count gave %q, %v", sold, err)
+	}
+}
