@@ -65,6 +65,13 @@ func oldDiskBesideLag(fate floorFate, leads bool) injection {
 		if len(j.Stuck) > 0 || ctx.Err() != nil {
 			return nil
 		}
+		// Catching up has raised the floor beyond that copy. A later one is told from a sound disk only by the acknowledgements since.
+		if fate == floorKept {
+			if err := j.copyRunning(victim.Name, saved); err != nil {
+				return err
+			}
+			j.awaitHealthy(ctx)
+		}
 		behind := j.names(func(n health.Node) bool { return isStandby(n) && n.Shard == victim.Shard && n.Name != victim.Name })[:1]
 		j.fault.Nodes, record = j.membersOf(victim.Shard), j.floorOf(victim.Name)
 		frozen := j.receivers(behind...)
@@ -85,6 +92,14 @@ func oldDiskBesideLag(fate floorFate, leads bool) injection {
 		}
 		return err
 	}
+}
+
+// copyRunning takes what a snapshot of a member's disk would.
+func (j *Injector) copyRunning(name, to string) error {
+	signal := func(sig syscall.Signal) error {
+		return errors.Join(local.Signal(sig, j.Cluster.PID(name)), j.Cluster.SignalPostgres(sig, name))
+	}
+	return errors.Join(empty(to), signal(syscall.SIGSTOP), copyTree(j.Cluster.NodeDir(name), to), signal(syscall.SIGCONT))
 }
 
 var mappedFloor = regexp.MustCompile(`(?m)/(sluice-floor-\w+)$`)
