@@ -50,6 +50,7 @@ The rows with a limited link are from before the last change. Nobody got an erro
 
 - **The first version held nobody.** It asked for the log's end between two holds, on the connection that also moves slots. That query once took a second, in which the writer ran free. Looks now have a connection and a goroutine of their own.
 - **It slowed a bulk write on a free link by half**, with no hold at all. We suspected the limit. It was the flush at every look, which cost all three members a sync each 10 ms. A flush now waits until the writer has used half of its room.
+- **A slow standby was worse than a dead one.** When short transactions alone outran it, every writer of over 5 ms was held for as long as that load lasted, and an update of 0.2 s did not end in 15 s. A standby that loses ground for three seconds in a row is now left behind until it has caught up. One that only just keeps up with the short transactions still leaves bulk writers very little.
 - A primary with no standby yet held its writers for good. Pacing begins with the term's first durable record.
 
 ## A restart that reads no files first

@@ -17,6 +17,10 @@ const (
 	replayLag = 64 << 20
 	// A standby that has got nowhere for stallTime holds nobody back.
 	stallTime = time.Second
+	// Nor does one that falls further behind for so many seconds in a row, as when short transactions alone outrun it.
+	losingSeconds = 3
+	// firmExcess is the lag beyond the slack at which holds should have stopped that.
+	firmExcess = 4 * leastBacklog
 	// A hold lasts leastHold, and that again for each leastBacklog too much, up to mostHold.
 	leastHold = 10 * time.Millisecond
 	mostHold  = 250 * time.Millisecond
@@ -40,6 +44,10 @@ type follower struct {
 	movedAt time.Duration
 	// slack is the lag that it is allowed. One that comes from far behind must only gain on the log.
 	slack wal.LSN
+	// checked is the log's end at the last whole second, and replayed this standby's. losing counts those in a row in which it lost ground.
+	checked  sample
+	replayed wal.LSN
+	losing   int
 }
 
 // limit returns how far the log may reach now.
@@ -71,7 +79,26 @@ func (f *follower) follows(now time.Duration, k standby, flushed wal.LSN) bool {
 		return false
 	}
 	f.slack -= min((k.Replayed-before.Replayed)/2, f.slack-replayLag)
-	return true
+	return !f.isOutrun(now, flushed)
+}
+
+// isOutrun reports whether holds have failed to stop the standby's lag from growing. They would then only starve
+// the writers, for as long as the load lasts. That verdict stands until it has caught up.
+func (f *follower) isOutrun(now time.Duration, flushed wal.LSN) bool {
+	lag := flushed - f.Replayed
+	if lag <= replayLag {
+		f.losing = 0
+	}
+	if now >= f.checked.at+time.Second {
+		gained := f.Replayed - min(f.replayed, f.Replayed)
+		if isLosing := lag > f.slack+firmExcess && flushed-f.checked.lsn > gained+gained/8; isLosing {
+			f.losing++
+		} else if f.losing < losingSeconds {
+			f.losing = 0
+		}
+		f.checked, f.replayed = sample{now, flushed}, f.Replayed
+	}
+	return f.losing >= losingSeconds
 }
 
 // holdFor returns how long bulk writers wait when the log ends at end.

@@ -17,7 +17,9 @@ type bulk struct {
 	brake
 	now   time.Duration
 	speed wal.LSN
-	rates [members]wal.LSN
+	// others is what short transactions write in a second. They are never held.
+	others wal.LSN
+	rates  [members]wal.LSN
 }
 
 func newBulk(speed, first, second wal.LSN) *bulk {
@@ -45,7 +47,7 @@ func (b *bulk) run(d time.Duration) (written, backlog wal.LSN) {
 			k.Flushed = min(k.Flushed+during(running+hold, rate), b.flushed)
 			k.Replayed, b.durable = k.Flushed, max(b.durable, k.Flushed)
 		}
-		b.flushed += during(running, b.speed)
+		b.flushed += during(running, b.speed) + during(running+hold, b.others)
 		written, backlog = written+during(running, b.speed), max(backlog, b.flushed-b.durable)
 	}
 	return written, backlog
@@ -84,6 +86,16 @@ func TestStalledStandbyHoldsNobodyBackAndThenGains(t *testing.T) {
 	}
 	if b.run(time.Minute); b.lag(2) > replayLag+20*megabyte {
 		t.Errorf("that is still %d MB behind", b.lag(2)/megabyte)
+	}
+}
+
+func TestStandbyThatShortTransactionsOutrunStarvesNoWriter(t *testing.T) {
+	b := newBulk(0, 400*megabyte, 2*megabyte)
+	b.others = 5 * megabyte
+	b.run(30 * time.Second)
+	b.speed = 50 * megabyte
+	if written, _ := b.run(time.Second); written < 45*megabyte {
+		t.Errorf("it wrote %d MB", written/megabyte)
 	}
 }
 
