@@ -9,7 +9,7 @@ CREATE FUNCTION sluice.declared_schemas() RETURNS json LANGUAGE sql STABLE SET s
     FROM pg_proc p LEFT JOIN unnest(proconfig) AS path ON path LIKE 'search_path=%' AND path NOT LIKE '%$user%',
       regexp_matches(prosrc, '\mdeclare\M(.*)\mbegin\M', 'i') AS declarations,
       regexp_matches(declarations[1], '(?:"([^"]+)"|([\w$]+))(?:\s*\.\s*(?:"([^"]+)"|([\w$]+)))?', 'g') AS word
-    WHERE p.oid >= 16384 AND pronamespace <> 'sluice'::regnamespace AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
+    WHERE p.oid >= 16384 AND pronamespace::regnamespace::text NOT IN ('sluice', 'pg_sluice') AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
   ), needs AS (
     SELECT names.*, nspname, typnamespace, typname = head AND path IS NULL AS searched
     FROM names JOIN pg_type ON typname IN (head, tail) JOIN pg_namespace n ON n.oid = typnamespace
