@@ -26,7 +26,7 @@ By the code, a transaction of the main job sends backends 1.8 statements of its 
 | Change | Its own gain | How that was measured |
 | --- | --- | --- |
 | The look for removed files no longer wakes the monitor thread | Node: 182 to 156 µs, and 4.2 to 2.6 switches | Two clusters at once on the same cores, one run |
-| A nest borrows another's home only for its own work | All CPU: 408 to 392 µs. The tail was no better: p98 28 before, 36 after. | 16 turns each, on a crowded machine. See below for a quiet one. |
+| A nest borrows another's home only for its own work | Not shown. All CPU went from 408 to 392 µs in one trial, and from 406 to 413 in another, and the tail was no better. | 16 and 41 turns each on a crowded machine, where one core was nobody's home. It is kept for the quiet figures below: the home alone, which it equals when every core is a home or a seat and no shard is over four fifths busy. |
 | The commit that opens an epoch flushes for it | 427 to 410 µs with epochs of 4 ms at a low rate; nothing at 13,000 or 17,000 | Turns |
 | 32 MiB of ballast on a primary | A collection every 9 s in place of every 2 to 4. Each takes 10 ms of the core that the backends share. | Go's trace. Turns without collections bound the gain: up to 15% of the p98. |
 | Writes of under 256 KiB in all do not wake the monitor | 0.02 fewer wake-ups a statement, by the count | Not timed |
