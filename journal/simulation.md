@@ -68,3 +68,18 @@ On c5ef54c, 100,000 schedules passed: 1.35 million commits, 197,000 silent retri
 `planted_test.go` has 39 bugs, and at least one for each check. Each is an edit of one line, built through an overlay. The last is caught at seed 12,916. Three had slipped past 50,000 when workloads were added, until decisions were sometimes delayed and some sales made to fail after their lock. Lost locks needed a fault aimed at them, a failover or a killed backend while a client thinks, after 50,000 schedules of random ones had missed them.
 
 New workloads dilute the old. Two bugs that random schedules had found slipped past 50,000 again, and for a while directed ones stood in for them. But a directed schedule finds only the bug that it was written for. So each got a workload, `fostering` and `raid`, and they are caught at seeds 4,198 and 4,159. The test now demands a random schedule for every bug that `needDirection` does not name.
+
+That was still luck. After the next change of the protocol, a function's later queries could see commits out of order for 50,000 schedules unnoticed, and another bug took 35,000. So a quarter of the schedules now take one of a few `specialties`: a shape with one kind of work, and the settings that it needs.
+
+| Planted bug | First seed before | Breaks, of 1,000 of its specialty | First seed now |
+| --- | --- | --- | --- |
+| A function's later queries see commits out of order | none | 19 | 1,325 |
+| A hold outlasts its statement's wait for a lock | 34,964 | 393 | 57 |
+| A home tells of a commit before it is durable | 10,514 | 354 | 3 |
+| A branch is confirmed without a word from its backend | 9,142 | 15 | 1,202 |
+| A foreign key misses a parent that an import lacks | 8,336 | 6 | 607 |
+| An error leaves before what it saw is durable | 6,445 | 21 | 222 |
+
+The latest of all 77 is caught at seed 8,324. A run has 4,000 schedules, not 3,000, so that the general mix keeps its share. A lazier collector halves their cost.
+
+Three guesses were wrong. A function with 40 quick queries found nothing, since its gate stays closed until the shard has asked about its snapshot, and it cannot ask a shared backend. The function now follows a write, and pauses. A stalled standby hid the home's early answer, since it stalls the answer's round too. And a disk of 20 ms failed the sound code, since its long tail made a flush take 20 s after the faults had ended. A bounded lag gave only 2 breaks in 1,000, so a check now judges each Resolution as it leaves.

@@ -128,7 +128,7 @@ func (s *session) open(run *attempt.Run) error {
 	}
 	// Statements share habits, so any may be given the guess.
 	run.Late = (run.Commit || s.options.Level == attempt.RepeatableRead) && s.chance(s.shape.late)
-	run.Unseeing = run.Late
+	run.Unseeing = !run.Commit && s.options.Level == attempt.RepeatableRead && s.chance(s.shape.unseeing)
 	return nil
 }
 

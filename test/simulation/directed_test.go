@@ -173,7 +173,7 @@ func (d direction) setUp(w *world) {
 	const us = time.Microsecond
 	w.faults.over = true
 	w.shape = shape{shards: 2, keys: 3, backends: 64, clients: 3, network: 100 * us, work: 50 * us, disk: 50 * us, wakeUp: us, thinking: 10 * us, late: 1}
-	w.shape.beatless = oneOf(w, 0, 0.5, 1)
+	w.shape.beatless, w.shape.unseeing = oneOf(w, 0, 0.5, 1), oneOf(w, 0.0, 1)
 	for shard := range w.shape.shards {
 		w.load(shard, func(key int) bool { return slices.Contains(d.accounts, key) })
 	}

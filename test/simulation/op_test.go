@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -37,6 +38,8 @@ type op struct {
 	row  rowID
 	mode mode
 	body []*op
+	// pause is the usual time that a function spends after each of its statements.
+	pause time.Duration
 	// joined continues the statement before it. unproved hides its Access, and large has too many rows to store with a commit.
 	joined, unproved, large bool
 	// step is one of several in its statement, for which the planner names no row.

@@ -173,6 +173,9 @@ func (b *branch) callCode(r *result) *core.Failure {
 		if f := b.execute(inner, func() {}); f != nil {
 			return f
 		}
+		if r.op.pause > 0 {
+			b.job.sleep(b.about(r.op.pause))
+		}
 	}
 	return nil
 }

@@ -15,9 +15,13 @@ type shape struct {
 	// The usual times of a message, a step in PostgreSQL, a flush, a goroutine's wake-up and a client's pause.
 	network, work, disk, wakeUp, thinking time.Duration
 	epoch, gap, outage                    time.Duration
+	// lag is the most that WAL is delayed beyond those times on its way to a standby.
+	lag time.Duration
 	// The chances that a delay is much longer, that rows leave early, that a snapshot is left
 	// till later, that a transaction is cancelled or looked up, and that a step has a fault.
 	jitter, streaming, late, meddling, faultRate float64
+	// unseeing is the chance that a transaction is expected to read nothing once it has written.
+	unseeing float64
 	// lapses is the chance that a transaction loses locks while its client thinks.
 	lapses float64
 	// beatless is the chance that a Request asks for its own round, as it does while the oracle is late.
@@ -37,11 +41,11 @@ func (w *world) chooseShape() shape {
 		epoch: oneOf(w, 0, ms, 4*ms), gap: oneOf(w, 0, 0, 0, ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004), lapses: oneOf(w, 0.05, 0.05, 0.4),
-		beatless: oneOf(w, 0, 0, 0, 0.3, 1),
+		beatless: oneOf(w, 0, 0, 0, 0.3, 1), unseeing: oneOf(w, 0, 0.5, 1),
 	}
 	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
-	if s.calm = w.chance(0.2); s.calm {
-		s.backends, s.jitter, s.meddling, s.faultRate = 64, 0, 0, 0
+	if w.chance(0.2) {
+		s.beCalm()
 	}
 	if s.calm && w.chance(0.2) {
 		s.clients, s.transactions, s.streaming = 1, 30, 0
@@ -51,6 +55,9 @@ func (w *world) chooseShape() shape {
 	}
 	for range 2 + w.IntN(4) {
 		s.workloads = append(s.workloads, oneOf(w, workloads...))
+	}
+	if w.chance(0.25) {
+		oneOf(w, specialties...)(&s)
 	}
 	return s
 }
@@ -73,6 +80,7 @@ type workload func(*world) []statement
 var workloads = []workload{
 	transfer, transfer, audit, audit, sale, sale, storedSale, storedAudit, lockedUpdate,
 	readThenWrite, openOrClose, adoption, sweep, notify, anything, migration, closing, closing, fostering, raid,
+	stocktaking,
 }
 
 func (w *world) key() int { return w.IntN(w.shape.keys) }
@@ -182,6 +190,22 @@ func storedAudit(w *world) []statement {
 		}
 	}
 	return append(transfer(w)[:w.IntN(2)], statement{call})
+}
+
+// stocktaking has a function count one shard's tickets for so long that sales follow each other meanwhile. Those meet
+// on another shard's row, which orders them, and have either shard as their home, so they may land out of that order.
+func stocktaking(w *world) []statement {
+	if w.chance(0.7) {
+		till, ticket := w.do(update, account(1)), w.do(insert, w.newRow(tickets, 0))
+		return oneOf(w, []statement{till, ticket}, []statement{ticket, till})
+	}
+	call := w.do(callCode, ticketsOf(0))
+	for range 20 {
+		call[0].body = append(call[0].body, w.do(read, ticketsOf(0))...)
+	}
+	call[0].pause = oneOf(w, time.Millisecond/2, 2*time.Millisecond)
+	// After a write it has a backend of its own, of which the shard can ask whether it has a snapshot.
+	return []statement{w.do(insert, w.newRow(notifications, 0)), call}[w.IntN(4)/3:]
 }
 
 // readThenWrite has to move its snapshot, or fail.
