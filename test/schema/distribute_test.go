@@ -294,7 +294,8 @@ func TestAKeyThatNoShardCanCheckIsNotCalledViolated(t *testing.T) {
 		s.refuses(inBlock(command), inBlock("PERFORM FROM home", "EXECUTE '"+command+"'"))
 		s.RunEach("BEGIN", command, "ROLLBACK")
 	}
-	s.refuses(fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1)))
+	withColumn := fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1))
+	s.refuses(withColumn, inBlock(withColumn), inBlock("PERFORM FROM home", "EXECUTE '"+withColumn+"'"))
 	s.Run("INSERT INTO t VALUES (31, 1)")
 	for _, command := range []string{"ALTER TABLE t ADD FOREIGN KEY (k, n) REFERENCES target", "ALTER TABLE t ADD CONSTRAINT paired FOREIGN KEY (k) REFERENCES single"} {
 		s.Fails("23503", command, inBlock(command))

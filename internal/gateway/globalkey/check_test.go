@@ -111,7 +111,7 @@ func TestColumnsGetTheirRowsName(t *testing.T) {
 func FuzzPages(f *testing.F) {
 	var shards fakeShards
 	shards.note(0, 1, claimed)
-	f.Add(pgwire.AppendRow(shards.notes[0][0], nil, nil, nil, nil, nil))
+	f.Add(pgwire.AppendRow(shards.notes[0][0], nil, nil, nil, nil, nil, nil))
 	checker := Checker{Catalog: testCatalog()}
 	f.Fuzz(func(t *testing.T, messages []byte) {
 		if page, more, _ := checker.readPage(messages); more && len(page) == 0 {

@@ -289,10 +289,13 @@ func TestReplicationOffLoopbackIsEncrypted(t *testing.T) {
 	check(b.follow(a, 2))
 	check(b.checkpointOn(b.ctx, a.Listen))
 	check(a.Barrier(a.ctx, 2))
-	relayed := must(b.logInUpstream(b.ctx, Upstream{Addr: a.Listen})).Conn
-	defer relayed.Close()
-	if _, isEncrypted := relayed.(*tls.Conn); !isEncrypted {
-		t.Errorf("WAL comes by a %T", relayed)
+	relayed := must(b.logInUpstream(b.ctx, Upstream{Addr: a.Listen}))
+	defer relayed.Conn.Close()
+	if _, isEncrypted := relayed.Conn.(*tls.Conn); !isEncrypted {
+		t.Errorf("WAL comes by a %T", relayed.Conn)
+	}
+	if binding := relayed.Config.ChannelBinding; binding != "require" {
+		t.Errorf("its channel binding is %q", binding)
 	}
 	conn := must(pgconn.Connect(a.ctx, endpoint(a.Listen)+" password="+a.password()))
 	defer conn.Close(a.ctx)
