@@ -58,7 +58,17 @@ On 160 cores, 130,000 statements a second were [never refused](bugs/overload-is-
 
 The verdict alone was not enough. Each refusal kept its session for 100 ms, so 1,667 sessions could shed only 16,000 a second, and stayed in arrears. While most of those that are served come straight back, refusals are now immediate. At first two seconds of that without a pause proved the loop closed. In the model, 800 sessions then needed over three to clear their backlog, were taken for closed, and had a p99 of 19 s for good. Being wrong that way costs far more than the other, so it is now ten.
 
-With that, the limit of 2,048 waiters could go, and a closed loop may wait for ten seconds.
+The model then let us [drop the limit of 2,048 waiters](variants/closed-loops-wait.patch), and hurry on any sign of an open loop. The real system did not. Three clusters of 4 shards of 3 ran side by side on a quiet machine, each with one gateway on six cores and its data in memory. Each load began cold, and 300 sessions made 12,000 to 15,000 statements a second.
+
+| Goodput, three runs | Before | That variant |
+| --- | --- | --- |
+| Closed loop, 10,000 sessions | 7,588; 6,925; 7,632, with refusals | 1,622; 1,816; 2,811, with 2.5 times as many |
+| Three times capacity, 10,000 sessions | 8,842; 7,642; 8,676 | 9,120; 4,289; 8,560, the last never refused |
+| Three times capacity, 1,667 sessions | never refused | never refused |
+
+The model's gateway takes no time. Our reading is that a real one needs about a second to read 10,000 sessions, so that all seem to pause, and its own pulse comes late as if it had been stopped. Immediate refusals then keep it that busy. So the limit is back, only sessions that paused before the crowd are hurried, and a late pulse counts only if the process was idle.
+
+**What is missed:** a closed loop of over 2,048 waiters is still refused. A load that starts cold at three times capacity through 1,667 sessions is not. And refusing costs about a third of the goodput where gateways share the shards' cores.
 
 Time on the way to a shard counts as congestion when even the quickest request of an interval spent 10 ms longer than usual. A route that has become longer looks the same. So a delay that stays although the window is at its narrowest becomes the usual one.
 

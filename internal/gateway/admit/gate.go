@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -162,16 +163,24 @@ func (g *Gate) Excuse() {
 // WatchForPauses runs until ctx ends. A crowd that forms while the gateway stands still hides how it came about,
 // so its sessions are taken for an open loop's unless they have shown otherwise.
 func (g *Gate) WatchForPauses(ctx context.Context) {
-	for last := alarm.Now(); ; last = alarm.Now() {
+	for {
+		began, used := alarm.Now(), processorTime()
 		select {
 		case <-alarm.Pulse():
 		case <-ctx.Done():
 			return
 		}
-		if alarm.Now()-last > alarm.Period*3/2 {
+		// A pulse is also late behind a crowd, but then the gateway has been working.
+		if took := alarm.Now() - began; took > alarm.Period*3/2 && processorTime()-used < took/4 {
 			g.daze()
 		}
 	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (g *Gate) daze() {

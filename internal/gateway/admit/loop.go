@@ -33,12 +33,15 @@ func (l *loop) observe(d demand, many bool) {
 	follow(&l.queued, d.queued)
 	follow(&l.paced, d.paced)
 	rests := d.arrived > d.rate && l.served >= 0.25 && l.returned < l.served/4
-	if !many || !rests && l.paced <= l.queued/2 {
+	if !many || !rests && !l.wasPaced() {
 		l.signs = 0
 	} else if l.signs++; l.signs >= proof {
 		l.presumeOpen()
 	}
 }
+
+// wasPaced reports whether most of those that wait had time to spare before.
+func (l *loop) wasPaced() bool { return l.paced > l.queued/2 }
 
 // inArrears reports whether most of those that are served come straight back.
 func (l *loop) inArrears() bool { return l.returned >= l.served/2 }

@@ -40,7 +40,7 @@ func TestAStepInLoadIsRefusedBeforeItsQueueIsLong(t *testing.T) {
 
 func TestALargeClosedLoopWaits(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		loopOver(2048, 4*time.Second, func(*rand.Rand) *shard { return s })
+		loopOver(throng, 4*time.Second, func(*rand.Rand) *shard { return s })
 		if s.refused > 0 || s.quantile(0.99) > 700*time.Millisecond {
 			t.Errorf("%d refused, and a p99 of %v", s.refused, s.quantile(0.99))
 		}
@@ -49,7 +49,7 @@ func TestALargeClosedLoopWaits(t *testing.T) {
 
 // Refused at the Gate's delay, each session would be back ten times a second.
 func TestAClosedLoopTooLargeToWaitIsRefusedSlowly(t *testing.T) {
-	const sessions = 5000
+	const sessions = 1000
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.service = 50 * time.Millisecond
 		var all sync.WaitGroup

@@ -89,10 +89,10 @@ func TestAnOpenLoopThatBeginsDuringAPauseIsRefused(t *testing.T) {
 	})
 }
 
-func TestAClosedLoopOfAnySizeWaitsThroughAPause(t *testing.T) {
-	forSessions(t, func(t *testing.T, s *shard, sessions int) {
-		time.AfterFunc(9*time.Second, s.gate.daze)
-		if loopOver(sessions, 14*time.Second, func(*rand.Rand) *shard { return s }); s.refused > 0 {
+func TestAClosedLoopWaitsThroughAPause(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		time.AfterFunc(3*time.Second, s.gate.daze)
+		if loopOver(1667, 8*time.Second, func(*rand.Rand) *shard { return s }); s.refused > 0 {
 			t.Errorf("%d were refused", s.refused)
 		}
 	})

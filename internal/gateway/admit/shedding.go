@@ -3,9 +3,9 @@ package admit
 import "time"
 
 const (
-	// A crowd may wait for any time. So may more for closedPatience, in multiples of the Gate's delay, if their loop is closed.
-	crowd          = 400
-	closedPatience = 100
+	// A crowd may wait for any time. So may a throng for closedPatience, in multiples of the Gate's delay, if its loop is closed.
+	crowd, throng  = 400, 2048
+	closedPatience = 20
 	// longWait, in the same unit, is when one that has been passed over is served first, or refused in a closed loop.
 	longWait = 10
 	// lasting is for how many intervals an overload must fail to shrink before anyone is refused.
@@ -126,7 +126,7 @@ func (s *shedding) backlog(sessions int, d demand) float64 {
 // overloads reports whether that many sessions are too many to let wait.
 func (s *shedding) overloads(sessions int, d demand) bool {
 	patience := float64(closedPatience)
-	if s.loop.open() {
+	if s.loop.open() || sessions > throng {
 		patience = 1
 	}
 	return sessions > crowd && s.backlog(sessions, d) >= patience
@@ -141,10 +141,8 @@ func (s *shedding) continueSpell(d demand) {
 	s.age++
 	s.recovering = warmUp
 	switch {
-	case !s.loop.open():
-	case !s.loop.inArrears():
+	case !s.hurries():
 		s.hurried = 0
-		s.loop.presumeOpen()
 	case s.hurried < longestArrears:
 		s.hurried++
 	default:
@@ -170,7 +168,10 @@ func (s *shedding) patience() int {
 }
 
 // hurries reports whether refusals must come at once, since the clients have work waiting for each session that waits here.
-func (s *shedding) hurries() bool { return s.phase == refusing && s.loop.open() && s.loop.inArrears() }
+// That would be ruinous for a closed loop, so late returns alone are not enough.
+func (s *shedding) hurries() bool {
+	return s.phase == refusing && s.loop.wasPaced() && s.loop.inArrears()
+}
 
 // mood is what an attempt needs to know of a shedding as it enters.
 type mood struct {
@@ -180,7 +181,7 @@ type mood struct {
 }
 
 func (s *shedding) mood() mood {
-	if s.phase == refusing && s.loop.open() {
+	if s.phase == refusing && s.loop.wasPaced() {
 		return mood{era: s.loop.era, straightBack: briefRest}
 	}
 	return mood{calm: s.phase == orderly && s.depth < crowd/4, era: s.loop.era, straightBack: straightBack}
