@@ -181,10 +181,13 @@ func (c *Checker) enforceAll(notes []note) error {
 	return nil
 }
 
-// depth puts the action on a table before that on a table to which it refers. A shard checks that key at the end of each
-// action, where PostgreSQL would wait for them all.
+// depth puts the action on a table before that on a table to which it refers, unless it brings new values. A shard
+// checks that key at the end of each action, where PostgreSQL would wait for them all.
 func (n note) depth() int {
-	if n.event == deleted || n.event == updated {
+	switch {
+	case n.event == updated && n.crossing.OnUpdate == "c":
+		return -n.crossing.Depth
+	case n.event == deleted || n.event == updated:
 		return n.crossing.Depth
 	}
 	return 0

@@ -16,6 +16,10 @@ func Action(cat *catalog.Catalog, write string) (shardwire.Statement, error) {
 	if !ok || q.Sets != nil || q.SetsConstraints {
 		return shardwire.Statement{}, sqlerr.Unsupported("Change the referring rows first.", "a foreign key's action across shards cannot fire a trigger that changes a setting")
 	}
+	if cat.AsksDepthBefore(q.Reached) {
+		return shardwire.Statement{}, sqlerr.Unsupported("Use an AFTER trigger.",
+			"a foreign key's action across shards cannot fire a BEFORE trigger that calls pg_trigger_depth")
+	}
 	s := shardwire.Statement{Effect: q.Effect, Access: q.Access}
 	s.Access.Named, s.Access.Sifted, s.Access.Heard = shardwire.NoTables, q.KeepsKeys(), true
 	return s, nil
