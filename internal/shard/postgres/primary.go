@@ -122,7 +122,7 @@ func (s *Server) Admit(ctx context.Context, slot Slot) (wal.LSN, error) {
 func (s *Server) Reserve(ctx context.Context, member int, term uint64) error {
 	s.slots.Lock()
 	defer s.slots.Unlock()
-	if log, err := s.logOf(term); err == nil {
+	if log, err := s.logOf(term); err == nil && member < firstChildSlot {
 		log.Expect(member)
 	}
 	_, err := s.onSlots(ctx, Slot{Member: member, Term: term}, `
