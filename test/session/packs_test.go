@@ -1,6 +1,8 @@
 package session
 
 import (
+	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -20,5 +22,22 @@ func TestPackedCommitsAreLookedUp(t *testing.T) {
 	shard.Await("0|t", "select count(*), exists (table sluice.outcome_packs) from sluice.outcomes")
 	for id, want := range map[string]string{first: "committed", failed: "aborted", last: "committed"} {
 		s.Want(want, "select sluice.transaction_outcome('%s')", id)
+	}
+}
+
+func TestALateListenerSortsByPackedCommits(t *testing.T) {
+	flags := []string{"--retention=40s"}
+	brief := testcluster.Start(t, testcluster.Options{Shards: 1, ShardFlags: flags, GatewayFlags: flags})
+	listener, shard := brief.Session(t, 1), testcluster.Dial(t, brief.SocketDSN(brief.Primary(t, 0)))
+	listener.Run("listen heralds")
+	testcluster.Check(t, brief.Signal("gateway-1", syscall.SIGSTOP))
+	const count = 12
+	for n := range count {
+		brief.Session(t, 0).Run("notify heralds, '%d'", n)
+	}
+	shard.Await("0|t", "select count(*), exists (table sluice.outcome_packs) from sluice.outcomes")
+	testcluster.Check(t, brief.Signal("gateway-1", syscall.SIGCONT))
+	for n := range count {
+		hear(listener, strconv.Itoa(n))
 	}
 }

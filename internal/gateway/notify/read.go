@@ -13,7 +13,9 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/txid/pack"
 )
 
 // readSQL takes the term and snapshot of the last round, and the channels.
@@ -44,6 +46,11 @@ var readSQL = `WITH new AS (
 const commitsSQL = `SELECT coalesce(json_agg(json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)), '[]')
 	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")
 	WHERE o.attempt IS NOT NULL`
+
+// packsSQL finds the packs that may hold them. Only a listener that has fallen minutes behind needs those.
+var packsSQL = `SELECT coalesce(json_agg(json_build_object('Session', session, 'Seq', first, 'Commits', encode(commits, 'base64'))), '[]')
+	FROM (SELECT DISTINCT p.session, first, commits FROM (SELECT * FROM json_to_recordset($1::json) AS ("Session" int8, "Seq" int8)) AS id (session, seq)
+		JOIN sluice.outcome_packs p ON ` + pack.MayHoldSQL + `) AS packs`
 
 // never is a term and an xid that no row has reached.
 const never = "4611686018427387903"
@@ -117,28 +124,53 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 
 // sort puts rows in the order of their commits, and of their sending within each.
 func (r *reader) sort(t *txn.Txn, rows []row) error {
-	type commit struct {
-		sender
-		Tick, Counter int64
-	}
-	commits := map[sender]commit{}
+	commits := map[sender]timestamp.Timestamp{}
 	for _, row := range rows {
-		commits[row.sender()] = commit{}
+		commits[row.sender()] = timestamp.Timestamp{}
 	}
 	if len(commits) > 1 {
-		senders, _ := json.Marshal(slices.Collect(maps.Keys(commits))) // cannot fail
-		answers, err := askAll[[]commit](t, r.shards, commitsSQL, func(int) []byte { return pgwire.TextBind(string(senders)) })
-		if err != nil {
+		if err := r.date(t, commits); err != nil {
 			return err
-		}
-		for _, c := range slices.Concat(answers...) {
-			commits[c.sender] = c
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b row) int {
 		x, y := commits[a.sender()], commits[b.sender()]
 		return cmp.Or(cmp.Compare(x.Tick, y.Tick), cmp.Compare(x.Counter, y.Counter), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Sent, b.Sent))
 	})
+	return nil
+}
+
+// date fills in the timestamps of commits.
+func (r *reader) date(t *txn.Txn, commits map[sender]timestamp.Timestamp) error {
+	// An outcome is a commit's own row, or a pack that starts at the sender.
+	type outcome struct {
+		sender
+		timestamp.Timestamp
+		Commits []byte
+	}
+	for _, sql := range []string{commitsSQL, packsSQL} {
+		undated := slices.DeleteFunc(slices.Collect(maps.Keys(commits)), func(s sender) bool { return !commits[s].IsZero() })
+		if len(undated) == 0 {
+			break
+		}
+		senders, _ := json.Marshal(undated) // cannot fail
+		answers, err := askAll[[]outcome](t, r.shards, sql, func(int) []byte { return pgwire.TextBind(string(senders)) })
+		if err != nil {
+			return err
+		}
+		for _, o := range slices.Concat(answers...) {
+			if o.Commits == nil {
+				commits[o.sender] = o.Timestamp
+			}
+			records, err := pack.Unpack(txid.Key{Session: uint64(o.Session), Seq: uint64(o.Seq)}, o.Commits)
+			if err != nil {
+				return err
+			}
+			for _, c := range records {
+				commits[sender{int64(c.Session), int64(c.Seq)}] = c.At
+			}
+		}
+	}
 	return nil
 }
 

@@ -13,7 +13,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,11 +24,11 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/txid/pack"
 )
 
 // packsSQL gives the packs near id.session and id.seq.
-var packsSQL = fmt.Sprintf(`LATERAL (SELECT array_agg(first) AS firsts, array_agg(commits) AS commits FROM sluice.outcome_packs
-	WHERE session = id.session AND first > id.seq - %d AND first <= id.seq AND last >= id.seq) AS packs`, maxSpan)
+var packsSQL = `LATERAL (SELECT array_agg(first) AS firsts, array_agg(commits) AS commits FROM sluice.outcome_packs p WHERE ` + pack.MayHoldSQL + `) AS packs`
 
 // QueueRecord queues the outcome row on the backend that is about to commit.
 // It fails with a unique violation if the id is fenced.
@@ -85,7 +84,7 @@ func (s *Store) Read(id txid.ID) (*commit.Outcome, error) {
 	case err != nil:
 		return nil, err
 	case packed != nil:
-		return &commit.Outcome{N: packed.N, At: packed.at, Rows: shardwire.Rows(packed.result)}, nil
+		return &commit.Outcome{N: packed.N, At: packed.At, Rows: shardwire.Rows(packed.Result)}, nil
 	case purged: // a fence may have outlived a commit's pack
 		return nil, commit.ErrExpired
 	case found:
@@ -167,4 +166,26 @@ func findingFor(id txid.ID, fenced bool, row pgx.CollectableRow) (shardwire.Find
 		return shardwire.FoundFence, err
 	}
 	return shardwire.FoundNothing, err
+}
+
+// nearby is the packs that may hold one key, as packsSQL gives them.
+type nearby struct {
+	firsts  []int64
+	commits [][]byte
+}
+
+// find returns a key's commit, or nil. Only a renewal's key can have several, of which the youngest counts.
+func (n nearby) find(key txid.Key) (found *pack.Record, _ error) {
+	for i, first := range n.firsts {
+		records, err := pack.Unpack(txid.Key{Session: key.Session, Seq: uint64(first)}, n.commits[i])
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if r.Key == key && (found == nil || r.Issued > found.Issued) {
+				found = &r
+			}
+		}
+	}
+	return found, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/txid/pack"
 	"github.com/sluicedb/sluice/test/plainpg"
 )
 
@@ -45,7 +46,7 @@ func open(t *testing.T, steps ...string) *Store {
 }
 
 // commitForAnHour stores what one of 64 shards gets of sessions that each commit once a second.
-func commitForAnHour(t *testing.T, s *Store, sessions int) (records []record) {
+func commitForAnHour(t *testing.T, s *Store, sessions int) (records []pack.Record) {
 	r := rand.New(rand.NewPCG(1, 2))
 	keys := make([]txid.Key, sessions)
 	for i := range keys {
@@ -58,10 +59,10 @@ func commitForAnHour(t *testing.T, s *Store, sessions int) (records []record) {
 			if keys[i].Seq += 1 + r.Uint64N(2); r.IntN(64) > 0 {
 				continue
 			}
-			c := record{txid.Attempt{ID: txid.ID{Key: keys[i], Issued: uint32(second / 900 * 900)}, N: r.Uint32N(2)},
-				timestamp.Timestamp{Tick: second*1e6 + r.Uint64N(1e6), Counter: r.Uint64N(9)}, results[r.IntN(len(results))]}
+			c := pack.Record{Attempt: txid.Attempt{ID: txid.ID{Key: keys[i], Issued: uint32(second / 900 * 900)}, N: r.Uint32N(2)},
+				At: timestamp.Timestamp{Tick: second*1e6 + r.Uint64N(1e6), Counter: r.Uint64N(9)}, Result: results[r.IntN(len(results))]}
 			records = append(records, c)
-			rows = append(rows, []any{int64(c.Session), int64(c.Seq), c.at.Tick, c.at.Counter, c.Issued, c.N, []byte(c.result)})
+			rows = append(rows, []any{int64(c.Session), int64(c.Seq), c.At.Tick, c.At.Counter, c.Issued, c.N, []byte(c.Result)})
 		}
 	}
 	_, err := s.db.CopyFrom(t.Context(), pgx.Identifier{"sluice", "outcomes"}, []string{"session", "seq", "tick", "counter", "issued", "attempt", "result"}, pgx.CopyFromRows(rows))
@@ -75,7 +76,7 @@ func number(t *testing.T, s *Store, sql string) (n int) {
 	return n
 }
 
-func wantFinding(t *testing.T, s *Store, want shardwire.Finding, fence bool, records ...record) {
+func wantFinding(t *testing.T, s *Store, want shardwire.Finding, fence bool, records ...pack.Record) {
 	t.Helper()
 	q := shardwire.Lookup{Fence: fence}
 	for _, r := range records {
@@ -87,9 +88,9 @@ func wantFinding(t *testing.T, s *Store, want shardwire.Finding, fence bool, rec
 	}
 }
 
-func wantRead(t *testing.T, s *Store, r record) {
+func wantRead(t *testing.T, s *Store, r pack.Record) {
 	t.Helper()
-	if row, err := s.Read(r.ID); row == nil || row.Fence || row.N != r.N || row.At != r.at || string(row.Rows) != r.result {
+	if row, err := s.Read(r.ID); row == nil || row.Fence || row.N != r.N || row.At != r.At || string(row.Rows) != r.Result {
 		t.Fatalf("%v reads as %v, %v", r, row, err)
 	}
 }
@@ -121,7 +122,7 @@ func TestAnswersStayWhileCommitsArePacked(t *testing.T) {
 		wantRead(t, s, some[0]) // past its fence
 	}
 	between := records[len(records)/2]
-	for slices.ContainsFunc(records, func(r record) bool { return r.Key == between.Key }) {
+	for slices.ContainsFunc(records, func(r pack.Record) bool { return r.Key == between.Key }) {
 		between.Seq++
 	}
 	wantFinding(t, s, shardwire.FoundNothing, false, between)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/txid/pack"
 )
 
 const (
@@ -38,12 +39,12 @@ func (s *Store) Tidy(lowest uint32, before timestamp.Timestamp) error {
 	if err == nil {
 		err = s.dropPacks(lowest)
 	}
-	var round []record
+	var round []pack.Record
 	for page, size := int64(0), 0; err == nil && page < pages; page += stepPages {
-		var found []record
+		var found []pack.Record
 		found, err = s.sweep(page, lowest, before)
 		for _, r := range found {
-			size += int(unsafe.Sizeof(r)) + len(r.result)
+			size += int(unsafe.Sizeof(r)) + len(r.Result)
 		}
 		if round = append(round, found...); err == nil && (size >= roundBytes || page+stepPages >= pages) {
 			err = s.move(round)
@@ -76,7 +77,7 @@ func (s *Store) dropPacks(lowest uint32) (err error) {
 }
 
 // sweep deletes the expired rows in some pages of the outcome table, and returns the commits there that are to be packed.
-func (s *Store) sweep(page int64, lowest uint32, before timestamp.Timestamp) (found []record, err error) {
+func (s *Store) sweep(page int64, lowest uint32, before timestamp.Timestamp) (found []pack.Record, err error) {
 	const within = `sluice.outcomes WHERE ctid >= $1::text::tid AND ctid < $2::text::tid`
 	err = s.step(func() (err error) {
 		rows, _ := s.db.Query(s.ctx, `WITH expired AS (DELETE FROM `+within+` AND issued < $3)
@@ -88,17 +89,17 @@ func (s *Store) sweep(page int64, lowest uint32, before timestamp.Timestamp) (fo
 	return found, err
 }
 
-func scanRecord(row pgx.CollectableRow) (r record, err error) {
+func scanRecord(row pgx.CollectableRow) (r pack.Record, err error) {
 	var session, seq int64
 	var result []byte
-	err = row.Scan(&session, &seq, &r.Issued, &r.N, &r.at.Tick, &r.at.Counter, &result)
-	r.Session, r.Seq, r.result = uint64(session), uint64(seq), string(result)
+	err = row.Scan(&session, &seq, &r.Issued, &r.N, &r.At.Tick, &r.At.Counter, &result)
+	r.Session, r.Seq, r.Result = uint64(session), uint64(seq), string(result)
 	return r, err
 }
 
 // move stores records as packs, and only then deletes their rows. After a failure in between, some are packed twice, which does no harm.
 // The rows go in the table's order, so that each of its pages is written once.
-func (s *Store) move(records []record) error {
+func (s *Store) move(records []pack.Record) error {
 	order := make([]int32, len(records))
 	for i := range order {
 		order[i] = int32(i)
@@ -107,11 +108,11 @@ func (s *Store) move(records []record) error {
 		return cmp.Or(cmp.Compare(records[i].Session, records[j].Session), cmp.Compare(records[i].Seq, records[j].Seq))
 	})
 	var rows [][]any
-	for p := range packs(func(yield func(record) bool) {
+	for p := range pack.All(func(yield func(pack.Record) bool) {
 		for i := 0; i < len(order) && yield(records[order[i]]); i++ {
 		}
 	}) {
-		if rows = append(rows, []any{int64(p.first.Session), int64(p.first.Seq), int64(p.last.Seq), p.issued, p.commits}); len(rows) == stepPacks {
+		if rows = append(rows, []any{int64(p.First.Session), int64(p.First.Seq), int64(p.Last.Seq), p.Issued, p.Commits}); len(rows) == stepPacks {
 			if err := s.storePacks(rows); err != nil {
 				return err
 			}
@@ -140,7 +141,7 @@ func (s *Store) storePacks(rows [][]any) error {
 }
 
 // deleteRows goes by the keys, since VACUUM FULL can give a row's place to another.
-func (s *Store) deleteRows(records []record) error {
+func (s *Store) deleteRows(records []pack.Record) error {
 	var sessions, seqs []int64
 	for _, r := range records {
 		sessions, seqs = append(sessions, int64(r.Session)), append(seqs, int64(r.Seq))

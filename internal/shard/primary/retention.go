@@ -12,7 +12,7 @@ const (
 	purgesPerRetention = 24
 	// An id is announced some time before its transaction runs, so it lasts a little longer than promised.
 	retentionSlack = 16
-	// unpackedFor is how long a commit keeps a row of its own, by which listeners sort its notifications.
+	// unpackedFor is how long a commit keeps a row of its own, where it is quickest to find.
 	unpackedFor = 10 * time.Minute
 )
 
