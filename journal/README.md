@@ -22,6 +22,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
 | | [proof-of-a-term](proof-of-a-term.md) | What must a confirming round cover? |
+| | [beat](beat.md) | Can one question prove every shard's term? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [relay](relay.md) | How does a standby's node learn of a flush without a second trip? |
 | | [lag](lag.md) | Why did a failover, a restart and another writer's commit grow with the data? |
@@ -49,6 +50,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
+| | [refresh-as-owner](refresh-as-owner.md) | With whose rights is a materialized view refreshed? |
 | | [stored-code](stored-code.md) | How do functions get one time, and stay on one shard? |
 | | [classes](classes.md) | How does the analysis of SQL and stored code fail closed? |
 | | [exact-rewrites](exact-rewrites.md) | How does a rewritten statement keep its rights, side effects and locks? |

@@ -22,6 +22,8 @@ Each writing transaction leaves a row of 132 bytes with its index, for a day. Pe
 
 **Rows are deleted by their keys.** Their places would be cheaper, but the database's owner can run `VACUUM FULL` between the reading and the deletion.
 
+**Listeners read packs too.** They sort notifications by their commits' timestamps. We first took ten minutes for longer than any notification waits, and a model that tested with a short retention [saw them out of order](bugs/late-notifications-out-of-order.md).
+
 **A restore, and a shard that is being upgraded, resolve prepared transactions before the table exists.** Only that error is passed over.
 
 ## Figures

@@ -22,6 +22,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |
+| [closed-loops-wait](closed-loops-wait.patch) | 63c0f84b | [overload](../overload.md) |
 | [first-congested](first-congested.patch) | 62f2f39 | [overload](../overload.md) |
 | [blind-retry](blind-retry.patch) | 04cac9c | [admission](../admission.md) |
 | [dispatcher-and-rounds](dispatcher-and-rounds.patch) | 8e91720 | [tail](../tail.md) |

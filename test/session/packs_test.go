@@ -36,8 +36,9 @@ func TestALateListenerSortsByPackedCommits(t *testing.T) {
 		brief.Session(t, 0).Run("notify heralds, '%d'", n)
 	}
 	shard.Await("0|t", "select count(*), exists (table sluice.outcome_packs) from sluice.outcomes")
+	brief.Session(t, 0).Run("notify heralds, '%d'", count) // or the listener's snapshot would still show those rows
 	testcluster.Check(t, brief.Signal("gateway-1", syscall.SIGCONT))
-	for n := range count {
+	for n := range count + 1 {
 		hear(listener, strconv.Itoa(n))
 	}
 }
