@@ -56,3 +56,12 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 ## Tests
 
 `test/disjoint`; `takeover_test.go` and `keys_test.go` in `test/transactions`, all of whose misses show if every doubt is cleared; `test/lockrule`; `index_test.go` in `shard/commit`; and the simulation, which models the question.
+
+## Figures
+
+| The main job at 7,000 statements a second, 15 s, in turns on a disturbed machine | Before | After |
+| --- | --- | --- |
+| CPU, µs a statement | 1,064; 1,162; 1,095 | 1,056; 1,190; 1,072 |
+| Single-shard p99, ms | 2,048; 180; 103 | 34; 128; 34 |
+
+That shows no change either way. `test/disjoint` ran 100,009 transactions under seed 3 with no restart. Seed 2, a commit earlier, had one in 57,358, in a long transaction, whose cause was not found.

@@ -87,13 +87,11 @@ func (t *term) askAbout(batch map[int]inspection) error {
 	rows, _ := t.db.Query(t.ctx, `
 		SELECT pid, backend_xmin IS NOT NULL, coalesce(wait_event, ''),
 			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END, coalesce(leader_pid, 0)
-		FROM pg_stat_get_activity(NULL) WHERE coalesce(leader_pid, pid) = ANY ($1) OR wait_event = 'transactionid'`, slices.Collect(maps.Keys(batch)))
+		FROM pg_stat_get_activity(NULL) WHERE coalesce(leader_pid, pid) = ANY ($1) OR wait_event IN ('transactionid', 'tuple')`, slices.Collect(maps.Keys(batch)))
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[lockWait])
-	awaitsHolder := map[int][]int{}
+	byPID := map[int]lockWait{}
 	for _, w := range found {
-		if w.Event == "transactionid" {
-			awaitsHolder[w.PID] = w.Blockers
-		}
+		byPID[w.PID] = w
 		if seen, wanted := batch[w.Leader]; wanted {
 			seen.helpers = append(seen.helpers, w.PID)
 			batch[w.Leader] = seen
@@ -106,17 +104,29 @@ func (t *term) askAbout(batch map[int]inspection) error {
 		}
 		seen.HasSnapshot, seen.Blocked = w.HasSnapshot, len(w.Blockers) > 0
 		seen.OnTable = w.Event == "relation"
-		for _, pid := range w.Blockers {
-			if w.Event == "tuple" {
-				// A row's queue forms anew with each version, so two looks at it could show a cycle that never was. Only its holder lasts.
-				seen.pids = append(seen.pids, awaitsHolder[pid]...)
-			} else {
-				seen.pids = append(seen.pids, pid)
-			}
+		if seen.pids = w.Blockers; w.Event == "tuple" {
+			seen.pids = rowHolders(w, byPID, map[int]bool{})
 		}
 		batch[w.PID] = seen
 	}
 	return err
+}
+
+// rowHolders follows a row's queue to those that hold the row. The queue forms anew with
+// each version, so two looks at it could show a cycle that never was. Only the holders last.
+func rowHolders(w lockWait, byPID map[int]lockWait, passed map[int]bool) (holders []int) {
+	for _, pid := range w.Blockers {
+		if passed[pid] {
+			continue
+		}
+		switch passed[pid] = true; byPID[pid].Event {
+		case "transactionid":
+			holders = append(holders, byPID[pid].Blockers...)
+		case "tuple":
+			holders = append(holders, rowHolders(byPID[pid], byPID, passed)...)
+		}
+	}
+	return holders
 }
 
 // inspected needs t.mu.
