@@ -29,10 +29,18 @@ func (s *Stream) paceWriters(timer *alarm.Alarm) {
 	var b brake
 	for timer.Set(alarm.Now() + probeTime); timer.Wait(); timer.Set(alarm.Now() + probeTime) {
 		// No commit tells of a bulk write's WAL, and a look at the files costs less than a query.
-		if limit, flushed := s.limit(&b); flushed > limit || isWritten(files, flushed+leastBacklog/2) {
+		if limit, flushed := s.limit(&b); flushed > limit || s.whileOpen(func() bool { return isWritten(files, flushed+leastBacklog/2) }) {
 			s.watchBulk(&b)
 		}
 	}
+}
+
+// whileOpen keeps the directory's descriptor from being closed during a test. It reports false if the term's end has done so.
+func (s *Stream) whileOpen(test func() bool) (passed bool) {
+	if dir, err := s.config.Dir.SyscallConn(); err == nil {
+		_ = dir.Control(func(uintptr) { passed = test() })
+	}
+	return passed
 }
 
 func (s *Stream) limit(b *brake) (limit, flushed wal.LSN) {
