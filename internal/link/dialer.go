@@ -60,6 +60,15 @@ func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
 	}
 }
 
+// Through opens a link to addr that passes through relay. It is not kept, so the caller closes it.
+func (d *Dialer) Through(ctx context.Context, relay, addr string) (*Conn, error) {
+	c, err := DialThrough(ctx, relay, addr, d.key)
+	if err == nil && d.KeepHeard {
+		c.KeepHeard()
+	}
+	return c, err
+}
+
 func (d *Dialer) open(addr string) *Conn {
 	d.mu.Lock()
 	defer d.mu.Unlock()

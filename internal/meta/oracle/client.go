@@ -41,7 +41,9 @@ type Client struct {
 	timer   *time.Timer
 	// ringsAt is zero unless the timer is set.
 	ringsAt time.Duration
-	nodes   []*node
+	// detourAt is zero unless a beat is late.
+	detourAt time.Duration
+	nodes    []*node
 	// metas, if set, knows of meta nodes that have moved.
 	metas func() []string
 	// users counts the calls that need the meta nodes to be asked again and again.
@@ -251,6 +253,12 @@ func (c *Client) poll() {
 		c.question.Oldest = c.report
 		c.ask(m.Everyone)
 	}
+	if m.Late != 0 {
+		c.detourAt = now + detourAfter
+	} else if c.detourAt != 0 && now >= c.detourAt {
+		c.detourAt = now + detourAfter
+		c.seekDetours()
+	}
 	if w := c.watcher.Load(); m.Late != 0 && w != nil {
 		go (*w).Late(m.Late)
 	}
@@ -287,6 +295,7 @@ func (c *Client) hear(answer *beat.Answer) {
 	}
 	c.tickets = append(c.tickets[:0], c.tickets[len(filled):]...)
 	c.silent.Store(0)
+	c.detourAt = 0
 	c.poll()
 	c.mu.Unlock()
 

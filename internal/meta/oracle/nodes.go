@@ -15,6 +15,9 @@ type node struct {
 	addr    string
 	dialing bool
 	stream  *link.Stream
+	// detour is the stream's link, if another meta node passes that on. One is being dialed while seeking.
+	detour  *link.Conn
+	seeking bool
 	// answer is the last that came from there.
 	answer beat.Answer
 }
@@ -52,11 +55,29 @@ func (c *Client) ask(everyone bool) {
 // hangUp closes the streams, since an open one costs pings.
 func (c *Client) hangUp() {
 	for _, n := range c.nodes {
-		if n.stream != nil {
-			n.stream.Close()
-			n.stream = nil
-		}
+		n.hangUp()
 	}
+}
+
+func (n *node) hangUp() {
+	if n.stream != nil {
+		n.stream.Close()
+	}
+	if n.detour != nil {
+		n.detour.Close()
+	}
+	n.stream, n.detour = nil, nil
+}
+
+// askOver moves the node's stream to conn, and repeats the last question there.
+func (n *node) askOver(conn *link.Conn) (err error) {
+	h := &answers{node: n}
+	if h.stream, err = conn.Open(h); err == nil {
+		n.hangUp()
+		n.stream = h.stream
+		n.stream.Send(&n.client.question)
+	}
+	return err
 }
 
 func (n *node) dial() {
@@ -64,13 +85,8 @@ func (n *node) dial() {
 	conn, err := c.dialer.Conn(context.Background(), n.addr) // the handshake has its own limit
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n.dialing = false; err != nil || c.users == 0 {
-		return
-	}
-	h := &answers{node: n}
-	if h.stream, err = conn.Open(h); err == nil {
-		n.stream = h.stream
-		n.stream.Send(&c.question)
+	if n.dialing = false; err == nil && c.users != 0 {
+		_ = n.askOver(conn) // the next question dials again
 	}
 }
 
@@ -99,6 +115,6 @@ func (h *answers) Closed(error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if h.node.stream == h.stream {
-		h.node.stream = nil
+		h.hangUp()
 	}
 }

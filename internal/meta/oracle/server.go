@@ -3,6 +3,7 @@
 package oracle
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -50,12 +51,13 @@ type Server struct {
 }
 
 // NewServer returns the Server of the meta node at addr, and adds its streams
-// and calls to mux. nodes returns the addresses of all meta nodes.
+// and calls to mux, which also relays to the other meta nodes. nodes returns the addresses of all meta nodes.
 func NewServer(addr string, nodes func() []string, records store.Store, dialer *link.Dialer, mux *link.Mux) *Server {
 	s := &Server{
 		addr: addr, nodes: nodes, store: records, dialer: dialer, post: beat.Post{Name: addr, Grantor: beat.NewGrantor(alarm.Now())},
 		parked: map[*asker]struct{}{}, reporters: map[*asker]struct{}{},
 	}
+	mux.Relays = func(onward string) bool { return onward != addr && slices.Contains(nodes(), onward) }
 	mux.Handle(beat.KindQuestion, func(stream *link.Stream) link.Handler { return &asker{server: s, stream: stream} })
 	link.HandleCall(mux, callLease, s.answerLease)
 	link.HandleCall(mux, callAdvance, s.advance)
