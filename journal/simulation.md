@@ -27,6 +27,7 @@ No schedule lost or split a commit, or got a wrong lookup. The faults were all i
 | **A statement waited a second for a commit that its own hold kept back.** It might take any lock, so it waited for an acknowledged commit, which was later than its snapshot. | 1 of 20,000, once functions read more | The hold opens. |
 | **A deadlock was never broken.** Its victim's Cancel arrived just after the Request had ended as Behind. The call was sent again, still marked as cancelled. | 1 of 100,000 | The mark is cleared. |
 | **An error ran ahead of a lock** on another shard. | 1 of 50,000 | [A restart](bugs/error-runs-ahead-of-lock.md). |
+| **A write ran ahead of a lock**, and had lost its row when it was shown. | 1 of 30,000 | [A confirmation](bugs/write-runs-ahead-of-lock.md) |
 | **A deadlock was never broken,** again, once a read could be resent after a table's lock. | 3 of 50,000 | Every send clears the mark. |
 | A first Job that lost its transaction without an error was acknowledged, and half a transfer committed. | 22 of 20,000, but by a mistake in the model: the real driver always has an error. | The core now checks that too. |
 

@@ -96,6 +96,14 @@ var directions = []direction{
 		s.at(3, func() { s.primaries[0].killBackend(func(*branch) bool { return true }) })
 		s.run(4, successorGateway, attempt.RepeatableRead, s.do(update, wholeTable(accounts)))
 	}},
+	{"before any election, an update runs ahead of a lock, and its backend dies", []int{0, 1}, func(s *stage) {
+		s.delay(readerGateway, 1, 15)
+		ops := slices.Concat(s.do(update, account(1)), s.do(update, account(0)))
+		s.begin(0, readerGateway, script{level: oneOf(s.world, attempt.RepeatableRead, attempt.ReadCommitted), trips: []trip{{batches: [][]*op{ops}}}})
+		s.at(3, func() { s.primaries[0].killBackend(func(*branch) bool { return true }) })
+		s.run(4, successorGateway, attempt.ReadCommitted, s.do(update, rowID{accounts, 0, all}))
+		s.run(9, successorGateway, attempt.ReadCommitted, s.do(lockRows, account(1)), s.do(insert, s.newRow(tickets, 1)))
+	}},
 	{"before any election, a branch imports its snapshot ahead of a parent row's decision", []int{0}, func(s *stage) {
 		s.delay(messengerGateway, 0, 3)
 		s.delay(messengerGateway, 1, 0)

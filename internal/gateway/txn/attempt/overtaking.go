@@ -8,7 +8,8 @@ import (
 )
 
 // A wave's exempt statements do not wait for the locks that earlier ones take on other shards. One that succeeds keeps its rows,
-// and so stays right. One that fails keeps nothing, and the lock's holder may go on to remove the reason for its error.
+// and so stays right while its branch lives, which vouch makes sure of. One that fails keeps nothing, and the lock's holder
+// may go on to remove the reason for its error.
 
 // overtaken returns a conflict if c's answer shows that an error may have come too early. Of the call
 // that failed and the one that locked, it goes to the later, since the error is shown only after both.

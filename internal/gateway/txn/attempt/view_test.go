@@ -62,7 +62,21 @@ func TestReadAfterALockWaitsToHearOfItsHolders(t *testing.T) {
 	s.answer(0, shardwire.Done{Floor: at(20)})
 	s.succeed(2)
 	s.Continue(r)
-	s.expect("1: exact at=10 floor=20 [read] release")
+	s.expect("0: confirm", "2: confirm", "1: exact at=10 floor=20 [read] release")
+}
+
+func TestWriteThatRanAheadOfALockIsShownOnlyIfItsBranchOutlivedTheHolder(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	r := s.batch(update(0, 5), update(1, 6))
+	s.ticked(10)
+	s.log = nil
+	s.succeed(1)
+	s.answer(0, shardwire.Done{Floor: at(20)})
+	s.expect("0: confirm", "1: confirm")
+	s.succeed(0)
+	s.wantReleased(r, 0, "")
+	s.succeed(1)
+	s.wantReleased(r, 2, "")
 }
 
 func TestReadLeavesABranchThatCannotSeeTheFloor(t *testing.T) {
@@ -85,7 +99,7 @@ func TestMissIsShownOnlyOnceItHoldsAtTheFloor(t *testing.T) {
 	s.log = nil
 	s.answer(1, shardwire.Done{Missed: true})
 	s.answer(0, shardwire.Done{Floor: at(20)})
-	s.expect("1: at=10 floor=20 seen=1 release")
+	s.expect("1: at=10 floor=20 seen=1 release", "0: confirm", "1: confirm")
 	s.wantReleased(r, 0, "")
 	s.answer(1, shardwire.Done{Failure: shardwire.Conflict})
 	s.wantReleased(r, 0, "40001")

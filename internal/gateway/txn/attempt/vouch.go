@@ -45,7 +45,11 @@ func (a *Attempt) vouch(w *wave) error {
 	shown := v.at
 	for _, c := range w.calls {
 		if c.recent {
-			shown = a.env.Clock()
+			shown = timestamp.Max(shown, a.env.Clock())
+		}
+		// What ran ahead of c's lock is right only if its branch still had its rows when that lock's last holder committed.
+		if c.metHolder && slices.ContainsFunc(w.calls, func(other *Call) bool { return other != c && c.First < c.Run.Step(other.Last) }) {
+			shown = timestamp.Max(shown, upTo)
 		}
 		if !c.missed || !c.at.Less(upTo) {
 			continue
