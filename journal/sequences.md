@@ -63,7 +63,7 @@ Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clu
 | Pipelines of 100 rows a second | 170, 162, 178 | 9, 9, 9 | 91, 81, 101 |
 | COPY, thousands of rows a second | 1,330, 1,230, 1,670 | 520, 630, 650 | 650, 680, 660 |
 
-**Drawing at the gateway, before the statement is sent, was not built.** It would remove nearly all of the cost, and it is not exact. PostgreSQL draws after it has the table's lock. Programs count on that: after `LOCK TABLE t IN SHARE MODE`, no row can appear later with an id below `max(id)`, and a `setval` under a lock binds every insert that waited. A value drawn beforehand breaks both. Mending that takes a lease for each table that `LOCK` must wait out, and so a new kind of deadlock. The multi-row forms that draw on shard 0 first do have this gap.
+**Drawing at the gateway, before the statement is sent, was not built.** It would remove nearly all of the cost, and it is not exact. PostgreSQL draws after it has the table's lock. Programs count on that: after `LOCK TABLE t IN SHARE MODE`, no row can appear later with an id below `max(id)`, and a `setval` under a lock binds every insert that waited. A value drawn beforehand breaks both. Mending that takes a lease for each table that `LOCK` must wait out, and so a new kind of deadlock. The forms that draw on shard 0 first [had this gap](bugs/key-drawn-before-table-lock.md), and now lock the table there.
 
 **A single row** now costs its backend a few expressions and no query. PL/pgSQL compiles each expression anew in every transaction, so their number matters more than what they do. `dblink_exec` returns the command tag, which spares a function scan, and the node counts a statement's draws, which spares a setting. Nodes ask shard 0 in binary. Together the extra cost fell from about 730 to 570 µs. What is left is six wake-ups.
 
@@ -74,6 +74,8 @@ Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clu
 **COPY** ended its round on all shards for each 50,000 values. Now only its first and last rows are numbered in the transaction, which checks the rights and sets `currval`. The others get values from shard 0's node while the shards go on copying, at first with no wait for the disk, since the commit has one. ([They wait now](bugs/shown-value-repeats-after-failover.md).) On a faster machine, without replicas, 200,000 rows took 392 and 487 ms against 576 and 806, where 388c4e5 took 358 and 321. In the table above it gained only a tenth. Overlapping the draws with the sending gave a tenth of its own (600,000 to 660,000), far less than I expected. `nextval` itself takes 0.4 µs in the one backend that draws, about as long as the gateway takes to route a row.
 
 ## A serial key in a lone INSERT
+
+**This was taken out again**, since such a draw [does not hold the table's lock](bugs/key-drawn-before-table-lock.md). It is kept as [a patch](variants/serial-key-drawn-apart.patch).
 
 Such an insert ran at 0.3 of the rate of one that gives its key. Its row is evaluated on shard 0, which then had an xid, so three commits in four took two phases. That xid once made the draw durable. Since a shard holds back any answer that may show a value [until that is so](bugs/shown-value-repeats-after-failover.md), it is no longer needed.
 

@@ -111,18 +111,15 @@ func TestOnlyAConfirmedPrimaryCallsASequenceExhausted(t *testing.T) {
 	s.Fails("40001", insert)
 }
 
-// Shard 0 has no part in the commit, and dies before anything else can make the draw durable.
+// Shard 0 stores no row, and dies as soon as the key has been shown.
 func TestASerialKeyOnAnotherShardSurvivesAFailover(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
 	s := session{c.Session(t, 0)}
 	start := s.Int("SELECT min(g) FROM generate_series(700, 740) g WHERE sluice.shard_of(g) = 1")
 	s.Run("CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (START %d), note text); SELECT create_distributed_table('orders', 'id')", start)
-	across, primary := s.Stat("multi_shard_commits"), c.Primary(t, 0)
+	primary := c.Primary(t, 0)
 	shown := s.Run("INSERT INTO orders (note) VALUES ('') RETURNING id")
 	testcluster.Check(t, c.Kill(primary.Name))
-	if s.Stat("multi_shard_commits") != across {
-		t.Error("shard 0 took part in the commit")
-	}
 	s.wantOrderAfter(t, shown)
 }
 

@@ -43,6 +43,9 @@ func (r *Run) lookAhead(e *execution) error {
 	if len(alike) < minAhead {
 		return nil
 	}
+	if err := e.lockTargets(); err != nil {
+		return err
+	}
 	const savepoint = "rows ahead"
 	t := r.env.txn
 	if err := t.Savepoint(savepoint); err != nil {

@@ -53,8 +53,7 @@ func (c *copyIn) planTurns(config *copyin.Config, numbered []string) {
 }
 
 // lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
-// Unlike LOCK, describing an INSERT needs no right on the whole table. But any DDL makes a
-// description stale, so this must come before the input, while the statement can still be planned again.
+// Any DDL makes a description stale, so this must come before the input, while the statement can still be planned again.
 func (c *copyIn) lockTable() error {
 	if !slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool {
 		return column.Sequence != 0 && (c.plan.Format.Default != nil || !slices.Contains(c.plan.Columns, column.Name))
@@ -64,11 +63,7 @@ func (c *copyIn) lockTable() error {
 	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
 	access.Blind, access.Steady = true, ""
-	for _, s := range []shardwire.Statement{
-		{SQL: "INSERT INTO " + c.relation.QualifiedName() + " DEFAULT VALUES", Options: shardwire.Describe},
-		{SQL: "SELECT WHERE false"}, // a description alone begins no transaction
-	} {
-		s.Effect, s.Access = shardwire.Writes, access
+	for _, s := range lockForInsert(access, c.relation.QualifiedName()) {
 		r.queue(c.part(txn.Statement{Statement: s}, all))
 	}
 	if err := r.send(txn.Batch{More: true}); err != nil {

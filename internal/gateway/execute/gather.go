@@ -29,9 +29,6 @@ func (g gather) run(e *execution) error {
 	if err := e.checkDateStyle(g.Step); err != nil {
 		return err
 	}
-	if t, ok := e.run.env.txn.(onShards); ok && e.drawsApart(g.Step) {
-		return e.gatherApart(g.Step, t)
-	}
 	if e.checksGuesses && g.Guess {
 		e.guessLimit = e.run.gathered + maxGuess
 		defer func() { e.guessLimit = 0 }()

@@ -64,9 +64,10 @@ type execution struct {
 	query  *plan.Query
 	stages []stage
 	ending ending
-	// steps and values are the Program's. A split INSERT has neither.
-	steps  []*physical.Step
-	values *physical.Deal
+	// steps, values and targets are the Program's. A split INSERT has none.
+	steps   []*physical.Step
+	values  *physical.Deal
+	targets []string
 	// prefix goes before the SQL of each part, for EXPLAIN or a cursor.
 	prefix string
 	// onlyPlans says that it is an EXPLAIN that runs nothing.
@@ -88,7 +89,7 @@ type execution struct {
 }
 
 func (r *Run) newExecution(j *job, q *plan.Query, p *physical.Program) *execution {
-	e := &execution{run: r, job: j, query: q, ending: endingOf(p.Ending), steps: p.Steps, values: p.Values}
+	e := &execution{run: r, job: j, query: q, ending: endingOf(p.Ending), steps: p.Steps, values: p.Values, targets: p.Targets}
 	for _, s := range p.Stages {
 		e.stages = append(e.stages, stageOf(s))
 	}
@@ -104,6 +105,9 @@ func (e *execution) start() (result, error) {
 }
 
 func (e *execution) runStages() error {
+	if err := e.lockTargets(); err != nil {
+		return err
+	}
 	for _, s := range e.stages {
 		if err := s.run(e); err != nil {
 			return err

@@ -11,6 +11,8 @@ import (
 type draft struct {
 	steps  []*physical.Step
 	stages []physical.Stage
+	// targets is Program.Targets.
+	targets []string
 }
 
 func (d *draft) addGather(step *physical.Step) {
@@ -60,7 +62,7 @@ type dealtInsert struct {
 // end returns the Program whose last step, which has been added, is that of f. Fold may be nil.
 func (d *draft) end(f fragment, fold *physical.Fold) *physical.Program {
 	last, insert := d.steps[len(d.steps)-1], f.insert
-	p := &physical.Program{Stages: d.stages[:len(d.stages)-1], Steps: d.steps}
+	p := &physical.Program{Stages: d.stages[:len(d.stages)-1], Steps: d.steps, Targets: d.targets}
 	if insert.ofValues && len(d.steps) == 2 && d.steps[0].Blind && last.Blind {
 		p.Values = insert.deal
 	}

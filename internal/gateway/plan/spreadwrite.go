@@ -159,6 +159,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	}
 	insert.WithClause = nil
 	r := q.Target.Relation
+	b.targets = append(b.targets, r.QualifiedName())
 	f, err := b.insertInput(r, insert, columns, in)
 	if deal := f.insert.deal; deal != nil {
 		f.insert.ofValues = ofValues

@@ -26,7 +26,7 @@ const (
 // Read runs statements on one shard's latest state, outside any client's transaction, rolls
 // back, and returns all their messages and the shard's schema version. It repeats them through
 // a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
-// node's superuser), Settings, Attempt.Session and Schema; attempt.ErrStaleSchema reports another version than Schema.
+// node's superuser), Settings and Schema; attempt.ErrStaleSchema reports another version than Schema.
 func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
 	return c.read(ctx, ctx, shard, r)
 }
@@ -102,7 +102,7 @@ func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {
 }
 
 func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
-	r.Then, r.Attempt.Session = shardwire.Release, cmp.Or(r.Attempt.Session, rand.Uint64())
+	r.Then, r.Attempt.Session = shardwire.Release, rand.Uint64()
 	var done shardwire.Done
 	err := c.persist(waiting, shard, func(l *Link) (err error) {
 		r.Term, r.Clock = l.Term, c.Clock()

@@ -14,6 +14,8 @@ type Program struct {
 	// Values is set if the first of two steps evaluates the VALUES of an INSERT, and
 	// neither reads a table. It is the Dispatch of the second.
 	Values *Deal
+	// Targets are the qualified names of the tables whose new rows are evaluated by an earlier step than stores them.
+	Targets []string `json:",omitempty"`
 	// Check, if set, must be run first, with the client's parameters. It fails if the caller may not run the statement, and has no other effect.
 	Check string
 	// CheckOnce, if set, is a statement without effect that must have succeeded once. It has the options of a COPY that no shard would see otherwise.
