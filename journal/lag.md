@@ -74,3 +74,7 @@ With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on b
 - With another member down, the former primary is needed for every commit, and the shard waits for its reading.
 - A query that writes only hints, or many short transactions, are not held. A standby that cannot keep up with those is reported.
 - A node that is short of processor time wakes late, and its writers run meanwhile. On cores with three times the work that they could do, a writer of 1 GB/s got 365 MB ahead of a slow standby. The longest hold was 100 ms then.
+
+## A writer that was not held
+
+On an overloaded machine, `TestBulkWriterWaitsForASlowStandby` once ended 273 MiB behind, where about 65 is usual. The whole write took under two seconds, early in a term. The pacer had to connect before its first look, so it now does that at the term's start. That this was the cause is a guess: a standby that gets no processor for a second is also let go.

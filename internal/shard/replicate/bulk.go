@@ -27,7 +27,10 @@ func (s *Stream) paceWriters(timer *alarm.Alarm) {
 	files := &Segments{Dir: s.config.Dir, History: s.config.History}
 	defer files.Close()
 	var b brake
+	var connect sync.Once
 	for timer.Set(alarm.Now() + probeTime); timer.Wait(); timer.Set(alarm.Now() + probeTime) {
+		// On a busy machine a bulk write could be over before a first look had its backend. A failure here leaves it to that look.
+		connect.Do(func() { _, _ = s.config.Primary.FindWriters(s.ctx) })
 		// No commit tells of a bulk write's WAL, and a look at the files costs less than a query.
 		if limit, flushed := s.limit(&b); flushed > limit || s.whileOpen(func() bool { return isWritten(files, flushed+leastBacklog/2) }) {
 			s.watchBulk(&b)
