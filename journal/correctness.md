@@ -86,6 +86,6 @@ On 6027082 the generator ran 120,218 statements with the new seeds 37701 to 3770
 
 ## The cost of the lock rule, the covered rounds and the page guard
 
-[Benchmarks](../docs/benchmarks.md#since-030) has the total against 0.3.0: 8% of the closed loop at the median, and a multi-shard p99 of 52 ms for 46. The guard's own share is in [its entry](page-guard.md#cost).
+[A later entry](main-job-figures.md#the-figures-before) has the total against 0.3.0: 8% of the closed loop at the median, and a multi-shard p99 of 52 ms for 46. The guard's own share is in [its entry](page-guard.md#cost).
 
 An earlier build (81f4ed6) had the rule, the rounds and the guard's filter, but no bounds to check. It made 25,318, 20,438 and 22,380 statements a second, against 20,731, 25,924 and 23,052. At 9,000 a second for 35 s, 0.3.0 had a multi-shard p99 of 74, 62 and 64 ms. That build had 75 and 65, and **its other run collapsed**: 5,375 a second, a median of 512 ms, and shards that took 1,439 µs a statement for the usual 590. Its answers were right. No logs were kept, and six later runs with the guard did not repeat it, so the cause is unknown. Benchmarks should print the terms and the nodes' warnings.

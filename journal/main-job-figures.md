@@ -1,0 +1,58 @@
+# The main job's rate, against 55ffa9f
+
+## The question
+
+The beat, cheaper nodes and the gateway's shorter stalls had each been measured alone, and often beside a second cluster. What rate do they hold together? [Benchmarks](../docs/benchmarks.md#the-main-job-today) has the method. Each build ran its own client, and every check passed in every run, with nothing abandoned.
+
+## Steps of 25 s
+
+Each fresh cluster was warmed for 15 s, and for 5 s before each later rate. To save time, 55ffa9f skipped 12,000. A cell has the single-shard and multi-shard p99 in ms, then the servers' µs a statement. The last column is how long the machine's processors waited for its host's during the whole row. The rows are in the order of their runs.
+
+| Build | 8,000 | 10,000 | 12,000 | 400 sessions, closed, 10 s | Waited, s |
+| --- | --- | --- | --- | --- | --- |
+| 55ffa9f | 17, 46; 763 | 22, 52; 701 | | 23,555/s; 383 | 0.4 |
+| 40046c7c | 8, 22; 647 | 12, 31; 621 | 17, 41; 574 | 21,607/s; 407 | 0.6 |
+| 55ffa9f | 37, 83; 896 | 21, 61; 690 | | 26,025/s; 348 | 78 |
+| 40046c7c | 124, 279; 828 | 53, 126; 700 | 16, 40; 568 | 23,150/s; 374 | 258 |
+| 55ffa9f | 1,927 refused; 874 | 75,499 refused; 1,583 | | 13,218/s; 658 | 280 |
+| 40046c7c | 2,935 refused; 933 | 4,896 refused; 789 | 119, 258; 623 | 6,554/s; 1,357 | 133 |
+
+The host was busy after the first pair, so those rows say little about the builds: one cluster missed 8,000 and then held 12,000.
+
+## Two minutes
+
+The processors waited under a second in each run, and nothing was refused.
+
+| 12,000 statements/s offered, 120 s | 55ffa9f | 6faccf41 |
+| --- | --- | --- |
+| multi-shard p99, ms | 53; 65; 59 | 38; 46; 38 |
+| single-shard p99, ms | 22; 27; 24 | 14; 18; 15 |
+| multi-shard p50, ms | 13.6; 16.3; 14.2 | 9.2; 11.8; 10.6 |
+| multi-shard p99.9, ms | 98; 131; 141 | 91; 108; 125 |
+| goodput | 11,981; 11,970; 11,981 | 11,951; 11,930; 12,000 |
+| server CPU, µs a statement | 609; 637; 616 | 550; 584; 561 |
+| single-shard p50, ms | 1.4; 1.8; 1.5 | 1.2; 1.6; 1.3 |
+| single-shard p99.9, ms | 46; 64; 71 | 42; 47; 44 |
+| the shards' µs | 476; 499; 482 | 386; 421; 398 |
+| the gateways' µs | 101; 105; 102 | 126; 129; 127 |
+| the meta nodes' µs | 32; 32; 32 | 38; 34; 35 |
+| silent retries | 459; 508; 453 | 447; 483; 457 |
+| client restarts | 8; 7; 15 | 7; 5; 11 |
+| peak gateway memory, MiB | 434; 431; 433 | 420; 422; 421 |
+
+## What follows
+
+- **At the same rate, the multi-shard p99 fell by a third and CPU by 9%.** Shards save 84 µs, and gateways spend 25 more.
+- **The gain is not 12,000 over 7,000.** We expected 55ffa9f to fail badly at 12,000, and it missed by only 3 to 15 ms. Its p99 rises slowly with the rate, so a small change of machine moves its limit far. Neither build's limit was searched for over minutes.
+- **The closed loop was slower in all three pairs,** by 8% in the quiet one. The cause was not looked for.
+- **`link` is still the longest wait** of 45 to 65% of the late multi-shard transactions, and `durability` of 16 to 19%.
+
+## The figures before
+
+These gave the earlier figure of a little under 7,000, on another day, with the client on four cores.
+
+| `pellbrook --scale 0.03 --exports 1` | 0.3.0 | 22b4a57 |
+| --- | --- | --- |
+| `--sessions 2500 --rate 7000`, 120 s: multi-shard p99, ms | 46; 43; 51 | 45; 52; 56 |
+| The same: single-shard p99, ms | 16; 15; 18 | 16; 18; 20 |
+| Then `--sessions 400`, 15 s: statements a second | 23,105; 25,799; 23,948 | 23,209; 21,972; 20,968 |
