@@ -49,7 +49,7 @@ func (s *Server) openPort(context.Context) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.closePort = func() {
 		cancel()
-		_ = listener.Close()
+		socket.CloseListener(listener.(*net.TCPListener))
 	}
 	go s.acceptMembers(ctx, listener, door)
 	return nil
