@@ -1,9 +1,11 @@
-# The guard once let an outdated visibility map pass
-
-**This bug is open,** and may be the test's own.
+# The guard seemed to let an outdated visibility map pass
 
 **How it showed.** `TestClearedBitsOfAMapOutlastARestart` restarts a node, puts an older page of a visibility map back, promotes it and runs `VACUUM`. On an overloaded machine that once succeeded, where the guard must stop it. Forty-eight more runs under load passed.
 
-**What is known.** The node logged no gap in its WAL. A promotion reads the log to its end first, so the flags that a restart sets aside should have been back. Two guesses remain: `setHistory` or `checkHorizon` dropped the bounds, which a sound member has been seen to do before, or the page was in the shared buffers before the test replaced it.
+**Wrong guesses.** That `setHistory` or `checkHorizon` had dropped the bounds, or that the page was in the shared buffers before the test replaced it.
 
-**If it is real,** an index-only scan could show deleted rows from such a page.
+**The cause was in the test.** One of the node's own queries held a snapshot across the test's first `VACUUM`, which therefore marked no page as all visible. So the "older" map had no bit set, and such a map is always right.
+
+**How we know.** With a snapshot held on purpose, the test fails in the same way, and its log has the failed run's figures. Replay starts at `0/B90DD8` in both, against `0/B93170` in a run that passes. The second checkpoint writes two buffers, not three.
+
+**The fix.** Tests that depend on what a vacuum does wait for older snapshots first.

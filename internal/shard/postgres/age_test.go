@@ -49,7 +49,7 @@ func TestCrashSparesOldFilesWhoseNumbersSeemToLieAhead(t *testing.T) {
 			a.sql("INSERT INTO early SELECT generate_series(1, 700)")
 			a.checkpoint()
 			a.sql("INSERT INTO late SELECT generate_series(1, 800); DELETE FROM shortened WHERE v > 3000")
-			a.sql("VACUUM shortened")
+			a.afterOthers("VACUUM shortened")
 			a.sql("SELECT pg_logical_emit_message(true, '', '')")
 			check(a.CheckUp(a.ctx))
 			a = a.restartNode()

@@ -170,7 +170,7 @@ func TestPagesAheadOfTheLogAreFoundWherever(t *testing.T) {
 	for name, setUp := range map[string]func(m *member) (file string){
 		"in a visibility map": func(m *member) string {
 			m.sql("CREATE TABLE t AS SELECT 1 v")
-			m.sql("VACUUM t")
+			m.afterOthers("VACUUM t")
 			m.checkpoint()
 			return m.fileOf("t") + visibilityMap
 		},

@@ -19,7 +19,7 @@ func TestTornBucketInACopy(t *testing.T) {
 	must(query(a.ctx, backup, "SELECT pg_backup_start('copy', true)"))
 	for _, rows := range []string{"k BETWEEN 1501 AND 1700", "k <= 200"} {
 		a.sql("DELETE FROM t WHERE " + rows)
-		a.sql("VACUUM (INDEX_CLEANUP on) t")
+		a.afterOthers("VACUUM (INDEX_CLEANUP on) t")
 	}
 	a.checkpoint()
 	label := must(query(a.ctx, backup, "SELECT labelfile FROM pg_backup_stop(false)"))[0]

@@ -15,7 +15,7 @@ func TestMapsThatALossOfPowerHasTornAreNoDamage(t *testing.T) {
 	check(a.Init(a.ctx))
 	a.promote(2)
 	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v; CREATE INDEX ON t (v); CREATE TABLE sound AS TABLE t")
-	a.sql("VACUUM t, sound")
+	a.afterOthers("VACUUM t, sound")
 	a.sql("DELETE FROM t WHERE v = 3000")
 	a.checkpoint()
 	table, sound := a.fileOf("t"), a.fileOf("sound")+visibilityMap
@@ -51,10 +51,10 @@ func TestTornBucketOfAHashIndex(t *testing.T) {
 			bucket := must(strconv.ParseInt(a.sql(`SELECT n FROM generate_series(1, pg_relation_size('i') / 8192 - 1) n
 				WHERE hash_page_type(get_raw_page('i', n)) = 'bucket' AND (page_header(get_raw_page('i', n))).lower > 24`), 10, 64))
 			a.sql("DELETE FROM t WHERE k BETWEEN 1501 AND 1700")
-			a.sql("VACUUM (INDEX_CLEANUP on) t")
+			a.afterOthers("VACUUM (INDEX_CLEANUP on) t")
 			if imageFollows {
 				a.sql("DELETE FROM t WHERE k <= 200")
-				a.sql("VACUUM (INDEX_CLEANUP on) t")
+				a.afterOthers("VACUUM (INDEX_CLEANUP on) t")
 			}
 			a.sql("SELECT pg_logical_emit_message(true, '', '')")
 			a = a.restartNode()

@@ -97,7 +97,7 @@ func TestOneLostWriteStopsTheNextRead(t *testing.T) {
 				relation = "i"
 				a.sql("CREATE INDEX i ON t USING " + c.index)
 			} else if c.prepare != "" {
-				a.sql(c.prepare)
+				a.afterOthers(c.prepare)
 			}
 			if c.fork != "" {
 				fork, suffix = c.fork, "_"+c.fork
@@ -105,7 +105,7 @@ func TestOneLostWriteStopsTheNextRead(t *testing.T) {
 			a.checkpoint()
 			file := a.fileOf(relation) + suffix
 			older := must(a.root.ReadFile(file))
-			a.sql(c.change)
+			a.afterOthers(c.change)
 			a.evict()
 			read := fmt.Sprintf("SELECT pg_prewarm('%s', 'buffer', '%s')", relation, fork)
 			if strings.HasPrefix(c.index, "spgist") { // whose first page has only hints
@@ -370,7 +370,7 @@ func TestStoredCodeCannotCatchABadChecksum(t *testing.T) {
 func TestClearedBitsOfAMapOutlastARestart(t *testing.T) {
 	a := primaryWith(t, smallOptions(t))
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
-	a.sql("VACUUM t")
+	a.afterOthers("VACUUM t")
 	a.checkpoint()
 	file := a.fileOf("t") + visibilityMap
 	older := must(a.root.ReadFile(file))
@@ -420,7 +420,7 @@ func TestMapThatIsCutUnderABackendIsDamage(t *testing.T) {
 	for _, fork := range []string{"_fsm", visibilityMap} {
 		a := primaryWith(t, smallOptions(t))
 		a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
-		a.sql("VACUUM t")
+		a.afterOthers("VACUUM t")
 		const write = "INSERT INTO t SELECT generate_series(-300, -1); DELETE FROM t WHERE v = "
 		session := a.session()
 		must(query(a.ctx, session, write+"1"))

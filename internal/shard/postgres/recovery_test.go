@@ -217,7 +217,7 @@ func TestCopyOfADamagedPrimaryIsRefused(t *testing.T) {
 func TestStandbyThatWasShutDownSyncsItsMaps(t *testing.T) {
 	a := lonePrimary(t)
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
-	a.sql("VACUUM t")
+	a.afterOthers("VACUUM t")
 	name := a.fileOf("t") + "_vm"
 	a.Stop(cleanStop)
 	a.fence()

@@ -79,7 +79,7 @@ func TestWhatPostgresClearsIsNoDamage(t *testing.T) {
 	term, zeroed := uint64(2), false
 	for step := range 8 {
 		a.sql("DELETE FROM t WHERE v > 100")
-		a.sql("VACUUM t")
+		a.afterOthers("VACUUM t")
 		if step&1 != 0 {
 			a.checkpoint()
 		}
@@ -150,7 +150,7 @@ func TestZeroedPageInTheDatabasePostgresIsDamage(t *testing.T) {
 func TestOutdatedVisibilityMapIsDamage(t *testing.T) {
 	a := lonePrimary(t)
 	a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
-	a.sql("VACUUM t")
+	a.afterOthers("VACUUM t")
 	a.checkpoint()
 	file := a.fileOf("t") + visibilityMap
 	older := must(a.root.ReadFile(file))

@@ -114,6 +114,15 @@ func (m *member) sql(sql string) string {
 	return strings.Join(must(query(m.ctx, conn, sql)), ",")
 }
 
+// afterOthers first waits for the node's own queries, whose snapshots would keep a VACUUM from its work.
+func (m *member) afterOthers(sql string) {
+	next := m.sql("SELECT pg_snapshot_xmax(pg_current_snapshot())::xid")
+	check(poll(m.ctx, func() (bool, error) {
+		return m.sql("SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) > age('"+next+"'::xid)") == "0", nil
+	}))
+	m.sql(sql)
+}
+
 func (m *member) expect(sql, want string) {
 	m.t.Helper()
 	if got := m.sql(sql); got != want {
