@@ -18,7 +18,7 @@ func TestTheReportBlamesAKilledPrimary(t *testing.T) {
 			t.Fatal(err, out)
 		}
 		for _, line := range []string{
-			`waits: backend +\d`, `waits: failover +[\d.]+ +[\d.]+ +[1-9]`, `late by gateway: \S+ \(\d+\)`, `late by \d+ s: .*failover \(\d+\).*shard 1 \(`,
+			`waits: backend +\d`, `waits: failover +[\d.]+ +[\d.]+ +[1-9]`, `late by gateway: \S+ \(\d+\)`, `late from \d+ to \d+ s: .*failover \(\d+\).*shard 1 \(`,
 			`event at [\d.]+ s: killing shard-1-`, `event at [\d.]+ s: shard-1-. serves as primary`,
 		} {
 			if !regexp.MustCompile("(?m)^" + line).MatchString(out) {

@@ -57,7 +57,7 @@ func sampleReport(process, processes int, quick, refused int64) *Report {
 	}
 	return &Report{Format: reportFormat, Includes: []int{process}, Processes: processes, Findings: newFindings(),
 		Usage: Usage{CPU: map[string]float64{"shard": 2}, Stats: map[string]map[string]int64{"g": {"silent_retries": 7}}},
-		Kinds: []KindTally{{Name: "k", Latency: h, Network: new(Histogram)}}, Seconds: []Second{{Tally{Statements: quick, Refused: refused}, h}}}
+		Kinds: []KindTally{{Name: "k", Latency: h, Network: new(Histogram)}}, Seconds: []Second{{Tally: Tally{Statements: quick, Refused: refused}, Latency: h}}}
 }
 
 func TestRefusalsCountAsLate(t *testing.T) {

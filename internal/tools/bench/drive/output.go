@@ -96,7 +96,7 @@ func (r *Report) print(out io.Writer, s *Summary) {
 	}
 	_ = w.Flush()
 	fmt.Fprintln(out)
-	r.Trace.print(out)
+	r.printTrace(out)
 	r.printVerdict(out, s)
 }
 

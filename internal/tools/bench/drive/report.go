@@ -56,7 +56,15 @@ type Tally struct {
 // Second is one second of a run.
 type Second struct {
 	Tally
-	Latency *Histogram `json:"histogram"`
+	Latency     *Histogram `json:"histogram"`
+	SingleShard Lateness   `json:"single_shard"`
+	MultiShard  Lateness   `json:"multi_shard"`
+}
+
+func (s *Second) add(o Second) {
+	s.Tally.add(o.Tally)
+	s.Latency.Merge(o.Latency)
+	s.SingleShard, s.MultiShard = s.SingleShard.plus(o.SingleShard), s.MultiShard.plus(o.MultiShard)
 }
 
 func (t *Tally) add(o Tally) {
@@ -73,7 +81,7 @@ func (r *run) report(rate float64, usage Usage) *Report {
 	for i := range r.seconds {
 		s := &r.seconds[i]
 		report.Seconds = append(report.Seconds, Second{Tally{s.statements.Load(), s.transactions.Load(), s.rows.Load(),
-			s.restarts.Load(), s.refused.Load(), s.abandoned.Load(), s.declined.Load()}, &s.latency})
+			s.restarts.Load(), s.refused.Load(), s.abandoned.Load(), s.declined.Load()}, &s.latency, s.singleShard.load(), s.multiShard.load()})
 	}
 	return report
 }
@@ -110,8 +118,7 @@ func (r *Report) Merge(o *Report) error {
 		r.Kinds[i].Network.Merge(kind.Network)
 	}
 	for i, second := range o.Seconds {
-		r.Seconds[i].add(second.Tally)
-		r.Seconds[i].Latency.Merge(second.Latency)
+		r.Seconds[i].add(second)
 	}
 	r.Wrong += o.Wrong
 	r.Examples = append(r.Examples, o.Examples...)

@@ -40,7 +40,22 @@ type second struct {
 	statements, transactions, rows, restarts, refused, abandoned, declined atomic.Int64
 	// latency is of the transactions that were due in this second, which is known only once they have
 	// all ended. The progress line shows that of those that ended in it.
-	latency, ended Histogram
+	latency, ended          Histogram
+	singleShard, multiShard lateness
+}
+
+type lateness struct{ due, late atomic.Int64 }
+
+func (l *lateness) load() Lateness { return Lateness{l.due.Load(), l.late.Load()} }
+
+func (s *second) count(multiShard, late bool) {
+	class := &s.singleShard
+	if multiShard {
+		class = &s.multiShard
+	}
+	if class.due.Add(1); late {
+		class.late.Add(1)
+	}
 }
 
 func (r *run) second(t time.Time) *second {
@@ -223,12 +238,14 @@ func (r *run) record(t *Transaction, end ending, scheduled time.Time) {
 	default:
 		due.abandoned.Add(1)
 	}
+	finished := end == committed || end == declined
+	due.count(r.kinds[t.Kind].MultiShard, !finished || now.Sub(scheduled) > time.Duration(LatencyLimit)*time.Millisecond)
 	histograms := []*Histogram{&r.second(now).ended, &due.latency, r.kinds[t.Kind].Latency}
 	if due == &r.unmeasured {
 		histograms = histograms[:1]
 	}
 	for _, h := range histograms {
-		if end == committed || end == declined {
+		if finished {
 			h.Add(now.Sub(scheduled))
 		} else {
 			h.AddNever()

@@ -12,27 +12,19 @@ import (
 	"github.com/sluicedb/sluice/internal/trace"
 )
 
-// The text names this many of the worst seconds, and this many waits, shards or gateways on a line.
-const worstSeconds, worstNames = 5, 4
+// The text names this many waits, shards or gateways on a line.
+const worstNames = 4
 
-// print starts each line with "waits", "late" or "event", for grep.
-func (t *Trace) print(out io.Writer) {
+// printTrace starts each line with "waits", "late" or "event", for grep.
+func (r *Report) printTrace(out io.Writer) {
+	t := &r.Trace
 	if t.Waits != nil {
 		t.printTable(out)
 	}
 	if late := blame(t.Waits, gatewayOf); late != "" {
 		fmt.Fprintf(out, "late by gateway: %s\nlate by shard: %s\n", late, blame(t.Waits, shardOf))
 	}
-	bySecond := map[int][]Wait{}
-	for _, reading := range t.Late {
-		bySecond[reading.Second] = append(bySecond[reading.Second], reading.Waits...)
-	}
-	count := func(second int) int64 { return sum(bySecond[second], func(Wait) bool { return true }).LateTransactions }
-	seconds := slices.SortedFunc(maps.Keys(bySecond), func(a, b int) int { return cmp.Or(cmp.Compare(count(b), count(a)), a-b) })
-	for _, second := range slices.Sorted(slices.Values(seconds[:min(len(seconds), worstSeconds)])) {
-		waits := bySecond[second]
-		fmt.Fprintf(out, "late by %d s: %s; %s; %s\n", second, blame(waits, func(w Wait) string { return w.Name }), blame(waits, shardOf), blame(waits, gatewayOf))
-	}
+	r.printStalls(out)
 	for _, e := range t.Events {
 		fmt.Fprintf(out, "event at %.3f s: %s\n", e.At, e.What)
 	}
