@@ -15,34 +15,12 @@ type Access struct {
 	// Mode is the strongest in which it takes Locks. If that is on whole tables, as from LOCK TABLE or DDL, Keys is All.
 	Mode LockMode
 
-	// Blind says that no snapshot decides the result, nor what anything that it sets off does: INSERT of plain values,
-	// COPY FROM, DDL, LOCK, a call that only takes a lock, a step over gathered or locked rows. It counts without Proved too.
-	Blind bool
-	// Pointed says that the statement reads and changes no row but Row, and assigns
-	// no column of the unique key that names it. Checking a foreign key does not count as reading.
-	Pointed bool
-	// LocksRow says that it waits for the exclusive lock of Row, and holds that if it finds the row.
-	LocksRow bool
-	// Probes says that it may check another unique key than the one that names Row, and so learn of other rows.
-	Probes bool
-	// Skips marks SKIP LOCKED and NOWAIT.
-	Skips bool
-	// Settles says that it may run the checks that earlier statements have deferred, and so wait for the keys that those stored.
-	Settles bool
-
-	// Traceless says that the statement leaves nothing on its backend that outlasts the
-	// transaction, except what Draws tells of. NoCode says that it runs no stored function at all.
-	Traceless, NoCode bool
-	// Draws says that the statement may call nextval or setval, and Recalls currval or lastval.
-	Draws, Recalls bool
-	// Forgets says that currval and lastval must know only its own draws, since another shard may have drawn later than this one.
-	Forgets bool
-	// Folds says that a plan may hold a result that can change, so that none may be used again.
-	Folds bool
-	// Sifted says that it keeps away from the rows of other shards' keys, which a split leaves for a while.
-	Sifted bool
-	// Heard says that the client is to get its notices, although it is Privileged.
-	Heard bool
+	Sight     Sight
+	Grip      Grip
+	Waits     Waits
+	Code      Code
+	Sequences Sequences
+	Care      Care
 
 	// Keys are the shard keys of the rows that it touches in distributed tables.
 	Keys Keys
@@ -67,8 +45,6 @@ type Access struct {
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
 
-	// Advises says that it takes advisory locks, and leaves nothing else in its transaction. It is not sent.
-	Advises bool `json:"-" wire:"-"`
 	// Uses names its tables exactly, with or without Proved, but for those of dynamic SQL. It is not sent: the gateway keeps it for the commit.
 	Uses []TableUse `json:"-" wire:"-"`
 
@@ -79,31 +55,6 @@ type Access struct {
 	// Seized and Freed are for Named.
 	Seized, Freed ColumnValues `json:"-"`
 }
-
-// Proof says how much of an Access is complete. Each kind includes those before it.
-type Proof byte
-
-const (
-	// Unproved may do anything that its Effect allows.
-	Unproved Proof = iota
-	// Shares keeps nobody from a whole table, and its Locks, Seizes and Removes are complete.
-	Shares
-	// Lockless takes no advisory lock, and no other that only PostgreSQL could tell of. Its Draws is right.
-	Lockless
-	// Proved has complete Keys and sets of tables. It locks whole tables only if its Mode says so.
-	Proved
-	// Shallow uses no table through its code, or through anything else that it sets off.
-	Shallow
-)
-
-// Shares reports whether a has that Proof or a better one.
-func (a *Access) Shares() bool { return a.Proof >= Shares }
-
-// Lockless reports whether a has that Proof or a better one.
-func (a *Access) Lockless() bool { return a.Proof >= Lockless }
-
-// Proved reports whether a has that Proof or a better one.
-func (a *Access) Proved() bool { return a.Proof >= Proved }
 
 // LocksTables reports whether a's Locks are on whole tables.
 func (a *Access) LocksTables() bool { return a.Mode.OnTable() }

@@ -92,10 +92,13 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	return d.finish()
 }
 
-func (a *Access) bits() [15]*bool {
-	return [...]*bool{
-		&a.Traceless, &a.NoCode, &a.Blind, &a.Pointed, &a.LocksRow, &a.Keys.All, &a.Sifted,
-		&a.Probes, &a.Skips, &a.Draws, &a.Recalls, &a.Forgets, &a.Folds, &a.Heard, &a.Settles,
+// kindBits is the room for each of an Access's kinds in the one number that carries them.
+const kindBits = 4
+
+func (a *Access) kinds() [8]*byte {
+	return [...]*byte{
+		(*byte)(&a.Proof), (*byte)(&a.Code), (*byte)(&a.Care), (*byte)(&a.Grip),
+		(*byte)(&a.Sight), (*byte)(&a.Waits), (*byte)(&a.Sequences), (*byte)(&a.Mode),
 	}
 }
 
@@ -105,7 +108,10 @@ func (a *Access) sets() [10]*Tables {
 
 // appendAccess leaves out the sets of tables that are empty, and those that repeat the one before.
 func appendAccess(b []byte, a *Access, texts *link.Texts) []byte {
-	bits, sets := a.bits(), a.sets()
+	kinds, sets := bit(a.Keys.All), a.sets()
+	for i, kind := range a.kinds() {
+		kinds |= uint64(*kind) << (1 + i*kindBits)
+	}
 	var present, fresh uint64
 	last := NoTables
 	for i, set := range sets {
@@ -113,7 +119,7 @@ func appendAccess(b []byte, a *Access, texts *link.Texts) []byte {
 			present, fresh, last = present|1<<i, fresh|bit(*set != last)<<i, *set
 		}
 	}
-	b = appendNumbers(b, pack(bits[:]), uint64(a.Proof), uint64(a.Mode), uint64(a.Row), present, fresh)
+	b = appendNumbers(b, kinds, uint64(a.Row), present, fresh)
 	for i, set := range sets {
 		if fresh>>i&1 != 0 {
 			b = appendKnown(b, string(*set), texts)
@@ -123,9 +129,11 @@ func appendAccess(b []byte, a *Access, texts *link.Texts) []byte {
 }
 
 func (d *decoder) access(a *Access, texts link.Heard) {
-	bits := a.bits()
-	unpack(bits[:], d.number())
-	a.Proof, a.Mode, a.Row = Proof(d.number()), LockMode(d.number()), Row(d.number())
+	kinds := d.number()
+	for i, kind := range a.kinds() {
+		*kind = byte(kinds >> (1 + i*kindBits) % (1 << kindBits))
+	}
+	a.Keys.All, a.Row = kinds&1 != 0, Row(d.number())
 	present, fresh, last := d.number(), d.number(), NoTables
 	for i, set := range a.sets() {
 		if fresh>>i&1 != 0 {
@@ -136,7 +144,7 @@ func (d *decoder) access(a *Access, texts link.Heard) {
 		}
 	}
 	a.Keys.Hashes, a.Parents, a.Seized, a.Freed = decodeList[uint64](d), decodeList[Row](d), decodeList[Row](d), decodeList[Row](d)
-	d.bad = d.bad || a.Mode > ForKeyShare
+	d.bad = d.bad || a.Mode > ForKeyShare || a.Proof > Shallow || a.Sight > Advises || a.Code > NoCode
 }
 
 // tables copies a set that has no number, since the ledger keeps it for longer than its message should last.

@@ -253,7 +253,7 @@ const (
 )
 
 // Options qualify a Statement.
-type Options byte
+type Options uint16
 
 const (
 	// Describe answers with ParameterDescription and RowDescription or NoData, and runs nothing.
@@ -274,26 +274,28 @@ const (
 	Moves
 	// Unprepared says that the client sent it as text or as the unnamed statement, which PostgreSQL would plan each time.
 	Unprepared
+	// Heard says that the client is to get its notices, although it is Privileged.
+	Heard
 )
 
 // Changes reports whether s may leave anything in its transaction.
 func (s *Statement) Changes() bool { return s.Effect != Reads && s.Options&Describe == 0 }
 
 // Blind reports whether s needs no snapshot, whatever it finds.
-func (s *Statement) Blind() bool { return s.Access.Blind || s.Options&Describe != 0 }
+func (s *Statement) Blind() bool { return s.Access.Blind() || s.Options&Describe != 0 }
 
 // Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
 func (s *Statement) Pins() bool {
-	return s.Changes() && s.Access.LocksRow && s.Access.Proved() && s.Access.Pointed && !s.Access.Blind && s.Access.Row != 0
+	return s.Changes() && s.Access.Grip == Pinned && s.Access.Proved() && !s.Access.Blind() && s.Access.Row != 0
 }
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
-func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode }
+func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode() }
 
 // MayLockRows reports whether s may lock or write any.
 func (s *Statement) MayLockRows() bool {
 	a := &s.Access
-	return s.Changes() && (a.Writes != "" || a.Refers != "" || a.Locks != "" && !a.LocksTables() || !a.Proved() && (!a.Blind || !a.NoCode))
+	return s.Changes() && (a.Writes != "" || a.Refers != "" || a.Locks != "" && !a.LocksTables() || !a.Proved() && (!a.Blind() || !a.NoCode()))
 }
 
 // HidesLocks reports whether only PostgreSQL can tell which locks s takes.
@@ -303,12 +305,12 @@ func (s *Statement) HidesLocks() bool { return s.Changes() && !s.Access.Lockless
 func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares() && !s.Blind() }
 
 // MayDraw reports whether s may call nextval or setval.
-func (s *Statement) MayDraw() bool { return s.Access.Draws || s.HidesLocks() && !s.Access.NoCode }
+func (s *Statement) MayDraw() bool { return s.Access.Draws() || s.HidesLocks() && !s.Access.NoCode() }
 
 // Turn returns the row for which s queues, or zero. A Blind statement that is
 // on whole tables, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {
-	if a := &s.Access; s.Changes() && (a.LocksRow || a.Blind && (a.LocksTables() || !a.Proved())) {
+	if a := &s.Access; s.Changes() && (a.Grip&LocksRow != 0 || a.Blind() && (a.LocksTables() || !a.Proved())) {
 		return a.Row
 	}
 	return 0

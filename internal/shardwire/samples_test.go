@@ -14,9 +14,12 @@ var messages = []any{
 	Pins{}, Resolve{}, Resolution{}, Lookup{}, Findings{}, Activity{},
 }
 
-// highest has the types whose larger values a decoder refuses.
+// highest has the types whose larger values cannot be sent.
 var highest = map[reflect.Type]uint64{
 	reflect.TypeFor[Mode](): uint64(Bare), reflect.TypeFor[Then](): uint64(Commit), reflect.TypeFor[LockMode](): uint64(ForKeyShare),
+	reflect.TypeFor[Proof](): uint64(Shallow), reflect.TypeFor[Sight](): uint64(Advises), reflect.TypeFor[Code](): uint64(NoCode),
+	reflect.TypeFor[Grip](): uint64(Pinned), reflect.TypeFor[Waits](): uint64(Skips | Probes | Settles),
+	reflect.TypeFor[Sequences](): uint64(Draws | Recalls | Forgets), reflect.TypeFor[Care](): uint64(Traceless | Sifted),
 }
 
 // samples returns pointers to messages like this one. Each field is set in some, and any two fields differ in some.
@@ -31,7 +34,7 @@ func samples(like any) (all []any) {
 
 func blank(like any) any { return reflect.New(reflect.TypeOf(like)).Interface() }
 
-// filler numbers the fields in their order. A boolean gets one bit of its number.
+// filler numbers the fields in their order. A boolean gets one bit of its number, and so is a kind zero or its highest.
 type filler struct {
 	bit              int
 	fields, booleans uint64
@@ -44,7 +47,8 @@ func (f *filler) fill(v reflect.Value) {
 		f.booleans++
 		v.SetBool(f.booleans>>f.bit&1 != 0)
 	case highest[v.Type()] != 0:
-		v.SetUint(highest[v.Type()])
+		f.booleans++
+		v.SetUint(highest[v.Type()] * (f.booleans >> f.bit & 1))
 	case v.CanUint(): // The top bit shows a field that is cut short.
 		v.SetUint(1<<(v.Type().Bits()-1) | f.fields)
 	case v.CanInt():

@@ -39,7 +39,7 @@ type TableUse struct {
 
 // MayLockTables reports whether s runs code that may take strong locks, of which only PostgreSQL can tell.
 func (s *Statement) MayLockTables() bool {
-	return s.HidesLocks() && !s.Access.Shares() && !s.Access.Blind && !s.Access.NoCode
+	return s.HidesLocks() && !s.Access.Shares() && !s.Access.Blind() && !s.Access.NoCode()
 }
 
 // Announces reports whether r only tells the shard of its attempt's strong locks.

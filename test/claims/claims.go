@@ -136,11 +136,11 @@ func (a *Auditor) check(query *plan.Query, locks []Lock) (err error) {
 		if claim.Proved() && !covered[lock.Mode].Meets(table) {
 			fail(lock, "is not covered")
 		}
-		if claim.Blind && !own.Meets(table) {
+		if claim.Blind() && !own.Meets(table) {
 			fail(lock, "needs a snapshot")
 		}
 		if !claim.Refers.Meets(table) && !read.Meets(table) {
-			if claim.Pointed && read != "" {
+			if claim.Pointed() && read != "" {
 				fail(lock, "is on a second table")
 			}
 			read.Add(table)

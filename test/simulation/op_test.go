@@ -92,7 +92,10 @@ func (r rowID) hash() uint64 { return mix(r.n<<16+r.key<<4+int(r.table)) >> 8 }
 
 // access is what the planner proves of such a statement.
 func (o *op) access() shardwire.Access {
-	a := shardwire.Access{Traceless: true, NoCode: o.verb != callCode, Blind: !o.searches() && o.verb != callCode}
+	a := shardwire.Access{Care: shardwire.Traceless}
+	if o.verb != callCode {
+		a.Code, a.Sight = shardwire.NoCode, shardwire.If(!o.searches(), shardwire.Blind)
+	}
 	if o.pointed() && o.verb != callCode && !o.step {
 		a.Row = shardwire.RowOf(1, o.row.hash())
 	}
@@ -102,7 +105,7 @@ func (o *op) access() shardwire.Access {
 	case !o.utility() && !o.locksInCode():
 		a.Proof = shardwire.Shares
 	}
-	a.Pointed = a.Proved() && a.Row != 0
+	a.Grip |= shardwire.If(a.Proved() && a.Row != 0, shardwire.Pointed)
 	if a.Keys.All = !a.Proved() || o.row.key == all; !a.Keys.All {
 		a.Keys.Hashes = []uint64{mix(o.row.key)}
 	}
@@ -121,14 +124,16 @@ func (o *op) access() shardwire.Access {
 	if o.parent != nil {
 		a.Refers = accounts.set()
 	}
-	a.LocksRow = a.Row != 0 && !a.Blind && a.Writes.With(a.Locks) != ""
+	a.Grip |= shardwire.If(a.Row != 0 && !a.Blind() && a.Writes.With(a.Locks) != "", shardwire.LocksRow)
 	if table := o.row.table.set(); o.utility() && !o.unproved {
 		a.Proof, a.Mode, a.Locks = shardwire.Proved, o.mode.number(), table
 		if o.verb == alter {
 			a.Mode, a.Writes = shardwire.AccessExclusive, table
 		}
 	}
-	a.Uses, a.Advises = o.uses(), o.verb == lockAdvisory
+	if a.Uses = o.uses(); o.verb == lockAdvisory {
+		a.Sight = shardwire.Advises
+	}
 	return a
 }
 

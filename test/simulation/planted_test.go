@@ -125,7 +125,7 @@ var plantedBugs = []struct {
 	{"a function's later queries see commits in PostgreSQL's order", snapshots,
 		edit{coreDir + "holds.go", "case b.sight.Roves():", "case false:"}},
 	{"a function that only reads is taken to keep one snapshot", snapshots,
-		edit{"shardwire/request.go", "s.Effect == RunsCode || !s.Access.NoCode", "s.Effect == RunsCode"}},
+		edit{"shardwire/request.go", "s.Effect == RunsCode || !s.Access.NoCode()", "s.Effect == RunsCode"}},
 	{"a function's rows leave before its locks are known", lockRule,
 		edit{attemptDir + "vouch.go", "return s.HidesLocks() && !s.Blind()", "return false"}},
 	{"statements run on before the locks ahead of them are known", lockRule,

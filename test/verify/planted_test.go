@@ -120,11 +120,11 @@ var plantedBugs = []plantedBug{{
 	"--shards 1 --faults damage-page --count 8 --duration 5m --bulk-mb 0", []history.Check{history.Recovery},
 }, {
 	"a read that draws is taken for a row lock",
-	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved()", "(s.Access.LocksRow || s.Access.Draws) && s.Access.Proved()",
+	"internal/shardwire/request.go", "s.Access.Grip == Pinned && s.Access.Proved()", "(s.Access.Grip == Pinned || s.Access.Pointed() && s.Access.Draws()) && s.Access.Proved()",
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"a read that notifies is taken for a row lock",
-	"internal/shardwire/request.go", "s.Access.LocksRow && s.Access.Proved()", "(s.Access.LocksRow || s.Access.Writes.Meets(Notifications)) && s.Access.Proved()",
+	"internal/shardwire/request.go", "s.Access.Grip == Pinned && s.Access.Proved()", "(s.Access.Grip == Pinned || s.Access.Pointed() && s.Access.Writes.Meets(Notifications)) && s.Access.Proved()",
 	threeShards, []history.Check{history.Snapshot},
 }, {
 	"an insert needs no snapshot, whatever its triggers read",

@@ -354,7 +354,7 @@ func (l *Locks) send(sql string) (row []string, err error) {
 
 // run runs a statement to its end, on the branch that has the locks.
 func (l *Locks) run(s shardwire.Statement) (*txn.Run, error) {
-	s.Access.Blind = true
+	s.Access.Sight = shardwire.Blind
 	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
 	if err != nil {
 		return nil, err

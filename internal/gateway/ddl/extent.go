@@ -17,14 +17,15 @@ import (
 
 // onTables returns the Access of a statement that locks and changes whole tables, and needs no snapshot.
 func onTables(locks shardwire.Tables, mode shardwire.LockMode, writes shardwire.Tables) shardwire.Access {
-	return shardwire.Access{Proof: shardwire.Proved, Blind: true, Mode: mode, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
+	return shardwire.Access{Proof: shardwire.Proved, Sight: shardwire.Blind, Mode: mode, Keys: shardwire.Keys{All: true}, Locks: locks, Writes: writes}
 }
 
 // claiming returns the client's code with the claims of row locks that PostgreSQL's list of locks does not show.
 func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	tables := func(way catalog.Touch) shardwire.Tables { return c.before.Tables(u.Footprint, way) }
 	s := c.own()
-	s.Access.Uses, s.Access.Settles = u.Footprint.Uses(nil), u.SetsConstraints
+	s.Access.Uses = u.Footprint.Uses(nil)
+	s.Access.Waits |= shardwire.If(u.SetsConstraints, shardwire.Settles)
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
 	s.Access.Locks = tables(catalog.Locks)
 	return s

@@ -44,7 +44,8 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 // lockAccess returns the Access of LOCK TABLE.
 func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access, locked := onTables("", shardwire.LockMode(s.Mode), ""), c.lockedBy(s)
-	access.Traceless, access.NoCode = true, true
+	access.Code = shardwire.NoCode
+	access.Care |= shardwire.Traceless
 	tables := c.before.Tables(locked, catalog.Reads)
 	switch {
 	case s.Mode == accessShareMode:

@@ -60,14 +60,15 @@ var privileged = catalog.Privileged
 func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Statement {
 	s.Effect = shardwire.RunsCode
 	s.Options |= shardwire.Once
-	s.Access.Blind = shard != 0 || s.SQL != c.SQL || !c.runsQuery()
+	s.Access.Sight = shardwire.If(shard != 0 || s.SQL != c.SQL || !c.runsQuery(), shardwire.Blind)
 	if c.runsQuery() && !c.temporary {
 		s.Access.Writes = shardwire.AllTables // it does more than lock, so the snapshot is not left till later
 	}
 	if lock := c.Tree.GetLockStmt(); lock != nil {
 		s.Access = c.lockAccess(lock)
 	} else if c.narrow && !s.Access.Proved() {
-		s.Access.Proof, s.Access.Mode, s.Access.Keys.All, s.Access.Draws = shardwire.Proved, shardwire.AccessExclusive, true, true
+		s.Access.Proof, s.Access.Mode, s.Access.Keys.All = shardwire.Proved, shardwire.AccessExclusive, true
+		s.Access.Sequences |= shardwire.Draws
 	}
 	if shard != 0 && len(s.ParamTypes) > 0 {
 		types := make([]uint32, len(s.ParamTypes))
@@ -90,7 +91,9 @@ func (c *change) runsQuery() bool {
 func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 	if c.runsNoUsersCode() {
 		for i := range parts {
-			parts[i].Access.Traceless, parts[i].Access.NoCode, parts[i].Access.Draws = true, true, true
+			parts[i].Access.Code = shardwire.NoCode
+			parts[i].Access.Care |= shardwire.Traceless
+			parts[i].Access.Sequences |= shardwire.Draws
 		}
 	}
 	batch := txn.Batch{Statements: parts, OnlyDDL: !c.runsQuery()}

@@ -103,7 +103,7 @@ func (c *change) runPlain(u catalog.Usage) error {
 	if !u.Excludes && !u.AnyTable {
 		part.Access.Proof = shardwire.Shares
 	}
-	part.Access.Forgets = u.RecallsShared
+	part.Access.Sequences |= shardwire.If(u.RecallsShared, shardwire.Forgets)
 	run, err := c.start([]txn.Statement{part})
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ const refuseCollations = `SELECT sluice.refuse('a column of a temporary table ca
 	WHERE c.oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema() AND relkind = 'r' AND attcollation NOT IN (0, 100)`
 
 // OnTemporary is the Access of a statement that changes only temporary tables, and runs no code.
-var OnTemporary = shardwire.Access{Proof: shardwire.Proved, Blind: true, Draws: true, Keys: shardwire.Keys{All: true}, Writes: shardwire.UnknownTables}
+var OnTemporary = shardwire.Access{Proof: shardwire.Proved, Sight: shardwire.Blind, Sequences: shardwire.Draws, Keys: shardwire.Keys{All: true}, Writes: shardwire.UnknownTables}
 
 // selectTemporaryCode tells whether the temporary tables depend on a user's code, and gives a query of all their expressions.
 // pg_depend leaves out built-in objects, except the functions that Sluice has replaced. A domain may have a default.

@@ -12,9 +12,10 @@ import (
 func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	access := q.Access
 	if step != q.Whole {
-		access.Pointed, access.Blind, access.Steady = false, access.Blind || step.Blind, step.Steady
+		access.Grip &^= shardwire.Pointed
+		access.Sight, access.Steady = max(access.Sight, shardwire.If(step.Blind, shardwire.Blind)), step.Steady
 		access.Keys.All = access.Keys.All || step.AnyKey
-		if !access.Blind && r.env.txn.ReadsCommitted() { // commits are held back on what later steps read
+		if !access.Blind() && r.env.txn.ReadsCommitted() { // commits are held back on what later steps read
 			access.Reads = access.Reads.Without(step.Unread)
 		}
 		if step.Effect == shardwire.Reads {
@@ -25,7 +26,7 @@ func (r *Run) access(q *plan.Query, step *physical.Step) shardwire.Access {
 	if hash := r.turn(q.Row); hash != 0 {
 		access.Row = shardwire.RowOf(q.Row.Key, hash)
 	} else {
-		access.Pointed = false
+		access.Grip &^= shardwire.Pointed
 	}
 	access.Parents, access.Seized, access.Freed = r.namedRows(q.Parents), r.namedRows(q.Seized), r.namedRows(q.Freed)
 	return access

@@ -36,7 +36,7 @@ func (r *Run) alike() []Statement {
 // If any fails, each is left to run alone, so that the error comes in its place.
 func (r *Run) lookAhead(e *execution) error {
 	own := e.job.statement
-	if _, tried := r.ahead[own]; tried || !e.query.Access.NoCode || e.values == nil {
+	if _, tried := r.ahead[own]; tried || !e.query.Access.NoCode() || e.values == nil {
 		return nil
 	}
 	alike := r.alike()

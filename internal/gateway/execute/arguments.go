@@ -24,7 +24,8 @@ func (e *execution) statement(step *physical.Step, tables []*table, results pgwi
 	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + fitted.SQL, Effect: e.effect(step)}}
 	s.Access = e.run.access(e.query, step)
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
-		s.Access.Row, s.Access.Pointed = 0, false
+		s.Access.Row = 0
+		s.Access.Grip &^= shardwire.Pointed
 	}
 	if fitted != step || e.run.params.searchesMany(e.query) {
 		s.Options |= shardwire.Once
@@ -43,7 +44,7 @@ func (e *execution) statement(step *physical.Step, tables []*table, results pgwi
 		if arg.Source == physical.Token {
 			switch { // a plan shows its parameters
 			case e.prefix == "":
-				s.Options, s.Access.Heard = s.Options|shardwire.Privileged, true
+				s.Options |= shardwire.Privileged | shardwire.Heard
 			case step.AsOwner:
 				return s, sqlerr.Unsupported("Use a role that may read the view's tables.", "this role cannot explain a view that is taken apart across shards, or fetch its rows in portions")
 			case e.onlyPlans:

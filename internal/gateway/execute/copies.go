@@ -134,7 +134,7 @@ func (e *execution) scans(c *physical.Comparison, access shardwire.Access) (part
 	if c == nil || c.Scan == "" {
 		return nil
 	}
-	access.Blind, access.NoCode, access.Steady, access.Keys = true, false, "", shardwire.Keys{All: true}
+	access.Sight, access.Code, access.Steady, access.Keys = shardwire.Blind, shardwire.AnyCode, "", shardwire.Keys{All: true}
 	for shard := range e.run.env.Catalog.Shards {
 		s := shardwire.Statement{SQL: c.Scan, Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access, Options: shardwire.Privileged}
 		parts = append(parts, txn.Statement{Statement: s, Shard: shard, Joined: true})

@@ -62,7 +62,7 @@ func (c *copyIn) lockTable() error {
 	}
 	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
-	access.Blind, access.Steady = true, ""
+	access.Sight, access.Steady = shardwire.Blind, ""
 	for _, s := range lockForInsert(access, c.relation.QualifiedName()) {
 		r.queue(c.part(txn.Statement{Statement: s}, all))
 	}

@@ -69,7 +69,7 @@ func (s *copySight) dropStage() {
 func (c *copyIn) beginStep(more bool) (sent func()) {
 	r := c.run
 	if !c.sight.steps {
-		c.joined = c.joined && (c.plan.Access.Blind || !r.env.txn.ReadsCommitted())
+		c.joined = c.joined && (c.plan.Access.Blind() || !r.env.txn.ReadsCommitted())
 	} else if more {
 		for shard := range r.env.Catalog.Shards {
 			r.later = append(r.later, txn.Statement{Shard: shard, Statement: shardwire.Statement{Effect: c.plan.Effect, Access: c.plan.Access}})
@@ -109,7 +109,7 @@ func (c *copyIn) closeDefaults() error {
 // onBranch returns a statement that uses no table, and yet runs on the transaction's own backend.
 func onBranch(sql string) shardwire.Statement {
 	access := shardwire.Harmless
-	access.Blind, access.Proof = true, shardwire.Shallow
+	access.Sight, access.Proof = shardwire.Blind, shardwire.Shallow
 	return shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once}
 }
 

@@ -110,7 +110,7 @@ func (c *declared) Next() ([]byte, error) {
 		}
 		if got < c.asked {
 			closing := c.command("CLOSE ")
-			closing.Access.Blind = true // a FETCH is not: it follows each row to its latest version, and runs the query's functions
+			closing.Access.Sight = shardwire.Blind // a FETCH is not: it follows each row to its latest version, and runs the query's functions
 			if _, err := c.run.env.Ask(closing.Shard, closing.Statement); err != nil {
 				return nil, err
 			}

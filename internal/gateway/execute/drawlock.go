@@ -29,7 +29,7 @@ func (e *execution) locksTargets() bool {
 	onFirstShard := func(step *physical.Step) bool {
 		return slices.ContainsFunc(e.run.resolve(&step.Route), func(t target) bool { return t.shard == 0 })
 	}
-	return len(e.targets) > 0 && e.query.Access.Draws && slices.ContainsFunc(e.steps[:len(e.steps)-1], onFirstShard)
+	return len(e.targets) > 0 && e.query.Access.Draws() && slices.ContainsFunc(e.steps[:len(e.steps)-1], onFirstShard)
 }
 
 // lockTargets comes before the first step. It is a statement of its own, so that at READ COMMITTED the steps see what it has waited for.
@@ -38,7 +38,7 @@ func (e *execution) lockTargets() error {
 		return nil
 	}
 	access := shardwire.Harmless
-	access.Proof, access.Blind, access.Writes = shardwire.Shallow, true, e.query.Access.Writes
+	access.Proof, access.Sight, access.Writes = shardwire.Shallow, shardwire.Blind, e.query.Access.Writes
 	for i, s := range lockForInsert(access, e.targets...) {
 		e.run.queue(txn.Statement{Statement: s, Joined: i > 0})
 	}

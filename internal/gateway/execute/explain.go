@@ -41,7 +41,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	if err != nil {
 		return err
 	}
-	if query.Access.Folds && query.Modifies && !explain.Analyze {
+	if query.Access.Code == shardwire.Folds && query.Modifies && !explain.Analyze {
 		return sqlerr.Unsupported("Declare the function STABLE or VOLATILE.", "a writing statement cannot be explained if it calls a function that is falsely declared IMMUTABLE")
 	}
 	if explain.Analyze {
@@ -156,7 +156,8 @@ func (x *explainer) askPlans(shown explained, executes bool) error {
 		if !x.query.StoresEarly {
 			part.Effect = min(part.Effect, shardwire.Writes)
 		}
-		part.Access.Row, part.Access.Steady, part.Access.Blind, part.Access.Sifted = 0, "", true, true
+		part.Access.Row, part.Access.Steady, part.Access.Sight = 0, "", shardwire.Blind
+		part.Access.Care |= shardwire.Sifted
 	}
 	err := r.send(txn.Batch{More: true})
 	plans := make([]shardPlan, len(r.parts))

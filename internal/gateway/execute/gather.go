@@ -156,7 +156,7 @@ type asker func(sql string, args []argument, use func(row [][]byte)) error
 
 func (e *execution) askHarmless(sql string, args []argument, use func(row [][]byte)) error {
 	access := shardwire.Harmless
-	access.Blind = true
+	access.Sight = shardwire.Blind
 	return e.ask(shardwire.Statement{SQL: sql, Access: access}, args, nil, use)
 }
 

@@ -12,7 +12,7 @@ import (
 // mayNumberAhead reports whether a statement is among that rest, as far as is known without a round trip.
 func (r *Run) mayNumberAhead(j *job, q *plan.Query) bool {
 	cat := r.env.Catalog
-	if !q.Access.Draws || r.unsent == 0 || q.Command != "INSERT" || !q.Access.NoCode || q.Spreads || !cat.SharesSequences || cat.Shards == 1 {
+	if !q.Access.Draws() || r.unsent == 0 || q.Command != "INSERT" || !q.Access.NoCode() || q.Spreads || !cat.SharesSequences || cat.Shards == 1 {
 		return false
 	}
 	if q.Whole == nil || len(q.Whole.Route.Keys) != 1 || q.Whole.Route.All || !q.Whole.Blind || q.Unsettled || !writesISO(r.env.Settings) {

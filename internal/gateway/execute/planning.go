@@ -12,7 +12,7 @@ func (r *Run) planningOf(s *Statement, q *plan.Query) shardwire.Options {
 	switch {
 	case !s.Unprepared:
 		return 0
-	case !q.Access.Blind && slices.ContainsFunc(q.Reached, r.isPartitioned):
+	case !q.Access.Blind() && slices.ContainsFunc(q.Reached, r.isPartitioned):
 		// A plan for all values locks every partition, and grows with their number. A plain INSERT finds its partition as it runs.
 		return shardwire.Once
 	}

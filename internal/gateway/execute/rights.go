@@ -130,7 +130,7 @@ func (r *Run) asideShard() int {
 
 // askAside runs a statement that reads no rows of users' tables, without giving the transaction a snapshot.
 func (r *Run) askAside(shard int, sql string, args []argument, access shardwire.Access) ([]byte, error) {
-	access.Sifted = true
+	access.Care |= shardwire.Sifted
 	s := shardwire.Statement{SQL: sql, Access: access}
 	s.Bind, s.ParamTypes = encodeBind(args, nil)
 	s.ParamTypes = typesOn(r.env.Catalog, shard, s.ParamTypes)

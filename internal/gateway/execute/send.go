@@ -166,7 +166,7 @@ func (e *Env) AskUnderAnySchema(shard int, statement shardwire.Statement) ([]byt
 }
 
 func (e *Env) askUnder(schema uint64, shard int, statement shardwire.Statement) ([]byte, error) {
-	statement.Access.Blind, statement.Access.Proof = true, max(statement.Access.Proof, shardwire.Lockless)
+	statement.Access.Sight, statement.Access.Proof = shardwire.Blind, max(statement.Access.Proof, shardwire.Lockless)
 	messages, err := e.exchange(txn.Batch{Statements: []txn.Statement{{Statement: statement, Shard: shard}}, Schema: schema})
 	if err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func (r *Run) mayNeedLoan(s *Statement) bool {
 	if c := r.env.Catalog; !c.Changed || !c.SharesSequences || c.Shards == 1 || s.Pauses {
 		return false
 	}
-	return !accessOf(s.Plan).NoCode
+	return accessOf(s.Plan).Code != shardwire.NoCode
 }
 
 func accessOf(p *plan.Plan) shardwire.Access {
@@ -37,7 +37,7 @@ func accessOf(p *plan.Plan) shardwire.Access {
 	case *plan.Explain:
 		return accessOf(s.Plan)
 	}
-	return shardwire.Access{NoCode: true}
+	return shardwire.Access{Code: shardwire.NoCode}
 }
 
 // overtakes reports whether the batch's last statement could use a sequence out of turn, since one before it runs on another shard.
@@ -57,12 +57,14 @@ func (r *Run) overtakes() bool {
 	return false
 }
 
-func (j *job) draws() bool { return !j.numbered && accessOf(j.statement.Plan).Draws }
+func (j *job) draws() bool {
+	return !j.numbered && accessOf(j.statement.Plan).Sequences.Has(shardwire.Draws)
+}
 
 // maySeeSequence reports whether a statement may read a sequence, also through PostgreSQL's own views and functions.
 func (r *Run) maySeeSequence(j *job) bool {
 	q, ok := j.statement.Plan.Statement.(*plan.Query)
-	if !ok || !q.Access.Proved() || q.Access.Recalls || q.Access.Reads.Meets(shardwire.UnknownTables) || len(r.env.Catalog.Temporary) > 0 {
+	if !ok || !q.Access.Proved() || q.Access.Sequences.Has(shardwire.Recalls) || q.Access.Reads.Meets(shardwire.UnknownTables) || len(r.env.Catalog.Temporary) > 0 {
 		return true
 	}
 	return q.Command != "INSERT" && len(q.Relations) == 0 || slices.ContainsFunc(q.Reached, func(oid uint32) bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // sift spares a part of q the wait for a split's deletion, if it can be kept from the other half's rows. It reports whether it changed the text.
@@ -12,13 +13,14 @@ func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	switch {
 	case !r.mayHaveStrays(t.shard) || q == nil: // COPY FROM has no query
 	case q.AvoidsStrays(t.shard):
-		s.Access.Sifted = true
+		s.Access.Care |= shardwire.Sifted
 	case !t.keys.All && !t.shared && (t.keys.Hashes != nil || !q.Access.Keys.All):
-		s.Access.Sifted = q.KeepsKeys()
+		s.Access.Care |= shardwire.If(q.KeepsKeys(), shardwire.Sifted)
 	default:
 		first, last := r.env.Catalog.Ranges.Bounds(t.shard)
 		if sifted, ok := q.Sift(s.SQL, first, last); ok {
-			s.SQL, s.Access.Sifted = sifted, true
+			s.SQL = sifted
+			s.Access.Care |= shardwire.Sifted
 			return true
 		}
 	}

@@ -250,13 +250,13 @@ func (c *Checker) readPage(messages []byte) (page []note, more bool, err error) 
 
 // plainAccess is that of a statement that runs no code, and keeps away from strays.
 func plainAccess() shardwire.Access {
-	return shardwire.Access{Proof: shardwire.Shallow, Traceless: true, NoCode: true, Sifted: true}
+	return shardwire.Access{Proof: shardwire.Shallow, Code: shardwire.NoCode, Care: shardwire.Traceless | shardwire.Sifted}
 }
 
 // call returns a part that calls one of the shards' functions. It sees no row of a user's, and so needs no snapshot.
 func call(shard int, function string, args ...string) txn.Statement {
 	s := catalog.Privileged(function, args...)
 	s.Effect, s.Access = shardwire.Writes, plainAccess()
-	s.Access.Blind = true
+	s.Access.Sight = shardwire.Blind
 	return txn.Statement{Statement: s, Shard: shard, Joined: true}
 }

@@ -92,15 +92,15 @@ func (s search) route(among []int) shares {
 	return to
 }
 
-// ask runs a statement on each share, with like's Effect and Access, and returns the positions that they give.
+// ask runs a statement on each share, with like's Effect, Options and Access, and returns the positions that they give.
 // Unless it is Blind, it counts as a statement of its own, which sees the commits that earlier ones have waited for.
 func (c *Checker) ask(s search, to shares, like shardwire.Statement, sql func(match string) string) (found []int, err error) {
 	var parts []txn.Statement
 	for i, shard := range slices.Sorted(maps.Keys(to)) {
 		part := s.statement(sql(s.match(shard, c.Strays != nil && c.Strays(shard))), to[shard].positions)
-		part.Effect, part.Access = like.Effect, like.Access
+		part.Effect, part.Options, part.Access = like.Effect, part.Options|like.Options, like.Access
 		part.Access.Keys.Add(to[shard].keys)
-		parts = append(parts, txn.Statement{Statement: part, Shard: shard, Joined: i > 0 || like.Access.Blind})
+		parts = append(parts, txn.Statement{Statement: part, Shard: shard, Joined: i > 0 || like.Access.Blind()})
 	}
 	if parts == nil {
 		return nil, nil
@@ -167,7 +167,7 @@ func (c *Checker) beside(x *catalog.Crossing, among []int) shares {
 // lockParents returns those of some subjects that it has not found.
 func (c *Checker) lockParents(s search, to shares, among []int) ([]int, error) {
 	like := shardwire.Statement{Effect: shardwire.Writes, Access: plainAccess()}
-	like.Access.Blind, like.Access.Refers = true, c.Catalog.Roots(s.in.Table.OID)
+	like.Access.Sight, like.Access.Refers = shardwire.Blind, c.Catalog.Roots(s.in.Table.OID)
 	found, err := c.ask(s, to, like, func(match string) string { return s.query(match, keyShare) })
 	return slices.DeleteFunc(slices.Clone(among), func(at int) bool {
 		_, ok := slices.BinarySearch(found, at)
@@ -195,7 +195,7 @@ func (c *Checker) locate(s search, among []int) (shares, error) {
 	var parts []txn.Statement
 	for _, shard := range slices.Sorted(maps.Keys(digests)) {
 		part := Find(c.Catalog, k, digests[shard]...)
-		part.Joined, part.Access.Blind = true, true
+		part.Joined, part.Access.Sight = true, shardwire.Blind
 		parts = append(parts, part)
 	}
 	answers, err := c.Run(parts)

@@ -119,7 +119,7 @@ func (c *Checker) show(side catalog.KeySide, s subject) (string, error) {
 		SQL:  "SELECT pg_catalog.concat_ws(', ', " + strings.Join(values, ", ") + ") WHERE sluice.shows_key($1, $2, $3)",
 		Bind: pgwire.TextBind(args...), Access: plainAccess(),
 	}
-	query.Access.Blind = true
+	query.Access.Sight = shardwire.Blind
 	answers, err := c.Run([]txn.Statement{{Statement: query, Shard: c.sources[0], Joined: true}})
 	if err != nil {
 		return "", err

@@ -86,7 +86,7 @@ func (l *Loan) Return() error {
 // call runs a function on the first so many shards, and returns its value on each.
 func (l *Loan) call(shards int, function string, args ...string) (values []string, err error) {
 	s := catalog.Privileged(function, args...)
-	s.Effect, s.Access.Blind = shardwire.RunsCode, true
+	s.Effect, s.Access.Sight = shardwire.RunsCode, shardwire.Blind
 	batch := txn.Batch{Flags: shardwire.ChangesSchema}
 	for shard := range shards {
 		batch.Statements = append(batch.Statements, txn.Statement{Statement: s, Shard: shard, Joined: shard > 0})

@@ -190,7 +190,7 @@ func askAll[T any](t *txn.Txn, shards int, sql string, bind func(shard int) []by
 	batch := txn.Batch{Times: shardwire.Times{Transaction: 1}} // which has the node tell its term
 	for shard := range shards {
 		batch.Statements = append(batch.Statements, txn.Statement{
-			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Access: shardwire.Access{Traceless: true, NoCode: true}},
+			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Access: shardwire.Access{Care: shardwire.Traceless, Code: shardwire.NoCode}},
 		})
 	}
 	run, err := t.Send(batch)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -186,7 +187,11 @@ func (a *analysis) reached(named []uint32) []uint32 {
 // tablesAccess returns what follows from the statement's reach alone.
 func (a *analysis) tablesAccess() shardwire.Access {
 	r := a.reach
-	access := shardwire.Access{Traceless: !r.Traces, NoCode: !r.Code, Draws: r.Draws, Recalls: r.Recalls, Folds: r.Folds}
+	access := shardwire.Access{
+		Code:      cmp.Or(shardwire.If(r.Folds, shardwire.Folds), shardwire.If(!r.Code, shardwire.NoCode)),
+		Sequences: shardwire.If(r.Draws, shardwire.Draws) | shardwire.If(r.Recalls, shardwire.Recalls) | shardwire.If(r.RecallsShared, shardwire.Forgets),
+		Care:      shardwire.If(!r.Traces, shardwire.Traceless),
+	}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,
 		catalog.Seizes: &access.Seizes, catalog.Removes: &access.Removes, catalog.Rekeys: &access.Rekeys,
@@ -203,7 +208,6 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	if r.Notifies {
 		access.Writes.Add(shardwire.Notifications)
 	}
-	access.Forgets = r.RecallsShared
 	access.Proof, access.Uses = r.proof(access.Locks), a.uses()
 	return access
 }

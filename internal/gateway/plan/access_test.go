@@ -57,8 +57,8 @@ func showAccess(c *catalog.Catalog, q *Query) string {
 	a := q.Access
 	var words []string
 	for word, present := range map[string]bool{
-		"unproved": !a.Proved(), "traces": !a.Traceless, "code": !a.NoCode, "blind": a.Blind, "pointed": a.Pointed, "skips": a.Skips,
-		"locking": !a.Lockless() || a.Locks != "", "draws": a.Draws, "recalls": a.Recalls, "anykey": a.Keys.All, "row": q.Row != nil,
+		"unproved": !a.Proved(), "traces": !a.Care.Has(shardwire.Traceless), "code": !a.NoCode(), "blind": a.Blind(), "pointed": a.Pointed(), "skips": a.Waits.Has(shardwire.Skips),
+		"locking": !a.Lockless() || a.Locks != "", "draws": a.Draws(), "recalls": a.Sequences.Has(shardwire.Recalls), "anykey": a.Keys.All, "row": q.Row != nil,
 	} {
 		if present {
 			words = append(words, word)

@@ -20,8 +20,9 @@ func Action(cat *catalog.Catalog, write string) (shardwire.Statement, error) {
 		return shardwire.Statement{}, sqlerr.Unsupported("Use an AFTER trigger.",
 			"a foreign key's action across shards cannot fire a BEFORE trigger that calls pg_trigger_depth")
 	}
-	s := shardwire.Statement{Effect: q.Effect, Access: q.Access}
-	s.Access.Named, s.Access.Sifted, s.Access.Heard = shardwire.NoTables, q.KeepsKeys(), true
+	s := shardwire.Statement{Effect: q.Effect, Options: shardwire.Heard, Access: q.Access}
+	s.Access.Named = shardwire.NoTables
+	s.Access.Care |= shardwire.If(q.KeepsKeys(), shardwire.Sifted)
 	return s, nil
 }
 

@@ -15,7 +15,7 @@ func (s source) setConstraints() *Query {
 
 // ConstraintsAccess returns the Access of SET CONSTRAINTS. That runs the checks that were deferred, which may look at any table.
 func ConstraintsAccess() shardwire.Access {
-	access := shardwire.Access{Proof: shardwire.Proved, Traceless: true, NoCode: true, Blind: true, Settles: true, Refers: shardwire.AllTables}
+	access := shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode, Sight: shardwire.Blind, Waits: shardwire.Settles, Refers: shardwire.AllTables}
 	access.Keys.All = true
 	return access
 }

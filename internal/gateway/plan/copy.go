@@ -117,13 +117,14 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect, in.Sets, in.SetsConstraints = r.OID, a.effect, a.setsOnCopies, a.reach.SetsConstraints
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r, in.Freezes)
-	in.Access.Settles, in.Access.Sifted = in.SetsConstraints, in.keepsKeys()
+	in.Access.Waits |= shardwire.If(in.SetsConstraints, shardwire.Settles)
+	in.Access.Care |= shardwire.If(in.keepsKeys(), shardwire.Sifted)
 	in.ChangesGlobalKeys = s.catalog.ChangesGlobalKeys(a.reach.footprint)
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil {
 		verbosity := copyOption(c, "log_verbosity")
-		in.Drops, in.Silent = c.WhereClause != nil || !in.Access.NoCode, verbosity != nil && strings.EqualFold(optionText(verbosity), "silent")
+		in.Drops, in.Silent = c.WhereClause != nil || !in.Access.NoCode(), verbosity != nil && strings.EqualFold(optionText(verbosity), "silent")
 		in.RejectLimit, _ = strconv.ParseInt(optionText(limit), 10, 64) // or PostgreSQL refuses it
 	}
 	in.AsksTime = a.asksTime || c.WhereClause != nil

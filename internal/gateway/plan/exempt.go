@@ -35,23 +35,27 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 		}
 	}
 	for _, q := range a.bound.Queries {
-		access.Skips = access.Skips || slices.ContainsFunc(q.Select.GetLockingClause(), func(n *pg.Node) bool {
+		if slices.ContainsFunc(q.Select.GetLockingClause(), func(n *pg.Node) bool {
 			return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
-		})
+		}) {
+			access.Waits |= shardwire.Skips
+		}
 	}
-	if access.Blind = a.blind(); access.Locks != "" {
+	if access.Sight = shardwire.If(a.blind(), shardwire.Blind); access.Locks != "" {
 		access.Mode = a.lockMode()
 	}
-	access.Advises = access.Proof == shardwire.Shares && access.Blind && access.NoCode && a.onlyAdvises()
+	if access.Proof == shardwire.Shares && access.Blind() && access.NoCode() && a.onlyAdvises() {
+		access.Sight = shardwire.Advises
+	}
 	if lock := a.advisoryKey(); lock != nil {
-		access.LocksRow = true
+		access.Grip |= shardwire.LocksRow
 		return access, lock
 	}
 	table, row := a.namedRow()
 	if row != nil {
-		access.LocksRow = table.Locked || table == a.bound.Root.Target
-		access.Pointed = access.Proved() && a.staysOnRow(row)
-		access.Probes = a.probes(row)
+		access.Grip |= shardwire.If(table.Locked || table == a.bound.Root.Target, shardwire.LocksRow)
+		access.Grip |= shardwire.If(access.Proved() && a.staysOnRow(row), shardwire.Pointed)
+		access.Waits |= shardwire.If(a.probes(row), shardwire.Probes)
 	}
 	return access, row
 }
@@ -59,13 +63,14 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 // useTemporary widens an Access by a temporary table. Nobody else can change that, so reading it counts for nothing.
 // The statement still runs on the branch, which gets all statements once it has made the table.
 func useTemporary(access *shardwire.Access, t *catalog.TemporaryTable, writes bool) {
-	access.Keys.All, access.Traceless = true, false
+	access.Keys.All = true
+	access.Care &^= shardwire.Traceless
 	if !t.Plain {
 		access.Proof = min(access.Proof, unproved(access.Locks))
 	}
 	if writes {
 		access.Writes.Add(shardwire.UnknownTables)
-		access.Draws = access.Draws || t.Draws
+		access.Sequences |= shardwire.If(t.Draws, shardwire.Draws)
 	}
 }
 
@@ -91,7 +96,7 @@ func (a *analysis) lockMode() shardwire.LockMode {
 // copyAccess is access for COPY FROM.
 func (a *analysis) copyAccess(r *catalog.Relation) shardwire.Access {
 	access := a.tablesAccess()
-	access.Keys.All, access.Blind = true, access.Proved() && !a.reach.searches
+	access.Keys.All, access.Sight = true, shardwire.If(access.Proved() && !a.reach.searches, shardwire.Blind)
 	if r.Kind == catalog.Reference {
 		access.Steady = a.steady()
 	}

@@ -39,7 +39,7 @@ func TestOnlyALockPinsARowOrTakesItsTurn(t *testing.T) {
 
 func TestQueryGivenAsTextNeedsASnapshot(t *testing.T) {
 	p, err := New(catalog.New(1, 1, catalog.Contents{}), testPath, "SELECT query_to_xml('TABLE t', true, true, '')")
-	if err != nil || p.Statement.(*Query).Access.Blind {
+	if err != nil || p.Statement.(*Query).Access.Blind() {
 		t.Errorf("it is blind, or failed: %v", err)
 	}
 }

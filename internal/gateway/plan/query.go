@@ -156,7 +156,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Spreads, err = a.mustSpread(); err != nil {
 		return nil, err
 	}
-	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, q.Access.Blind
+	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, q.Access.Blind()
 	if q.arbitrates = a.arbitrated != nil; route.All && !q.Spreads && len(a.catalog.TableKeys()) > 0 {
 		q.Lookup = a.lookup()
 	}
@@ -177,7 +177,8 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if a.setsConstraintsMidway() {
 		q.Split = nil
 	}
-	q.SetsConstraints, q.Access.Settles = a.reach.SetsConstraints, a.reach.SetsConstraints
+	q.SetsConstraints = a.reach.SetsConstraints
+	q.Access.Waits |= shardwire.If(a.reach.SetsConstraints, shardwire.Settles)
 	if q.SetsConstraints && len(a.reach.footprint) == 0 {
 		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
 	}

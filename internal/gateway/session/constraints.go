@@ -93,7 +93,7 @@ func (s *session) followConstraints(p *plan.Plan) error {
 	return s.checkUnfollowed()
 }
 
-var usesNoRows = shardwire.Access{Proof: shardwire.Proved, Traceless: true, NoCode: true}
+var usesNoRows = shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode}
 
 func (s *session) askOfConstraints(shard int, sql string, access shardwire.Access) ([][][]byte, error) {
 	messages, err := s.env.Ask(shard, shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Access: access, Options: shardwire.Once})

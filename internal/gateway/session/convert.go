@@ -248,12 +248,12 @@ func (c *converter) flush() error {
 // ask goes through a transaction that may hold a lock for which a domain's check would wait, or know types that others do not.
 func (c *converter) ask(statement shardwire.Statement) ([]byte, error) {
 	s := c.session
-	if s.tx.private == nil && (statement.Access.NoCode || !s.started()) {
+	if s.tx.private == nil && (statement.Access.NoCode() || !s.started()) {
 		return s.ask(0, c.under, statement)
 	}
 	defer s.useSettings(c.under)()
 	s.join(s.level())
-	if statement.Access.NoCode {
+	if statement.Access.NoCode() {
 		return s.askOwnBackend(statement)
 	}
 	return s.env.Ask(0, statement)

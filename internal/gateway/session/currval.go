@@ -8,7 +8,7 @@ import (
 
 // noteDraws remembers that a backend may have values for the session's currval.
 func (s *session) noteDraws(p *plan.Plan) {
-	if q, ok := p.Statement.(*plan.Query); ok && q.Access.Draws {
+	if q, ok := p.Statement.(*plan.Query); ok && q.Access.Draws() {
 		s.drew = true
 	}
 }
@@ -19,7 +19,7 @@ func (s *session) discardSequences() error {
 		return nil
 	}
 	s.join(s.level())
-	access := shardwire.Access{Proof: shardwire.Proved, Traceless: true, NoCode: true, Draws: true}
+	access := shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode, Sequences: shardwire.Draws}
 	_, err := s.env.Ask(0, shardwire.Statement{SQL: "DISCARD SEQUENCES", Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access})
 	s.drew = err != nil
 	return err

@@ -70,7 +70,7 @@ func (s *session) checkOwnLock(lock advisory.Lock) error {
 	s.join(s.level())
 	messages, err := s.env.Ask(0, shardwire.Statement{
 		SQL:     fmt.Sprintf("SELECT sluice.holds_alone(ARRAY[%s]::pg_catalog.int8[], %t)", lock.Key, lock.Shared),
-		Options: shardwire.Once, Effect: shardwire.RunsCode, Access: shardwire.Access{Proof: shardwire.Proved, Traceless: true, NoCode: true},
+		Options: shardwire.Once, Effect: shardwire.RunsCode, Access: shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode},
 	})
 	if err != nil {
 		return err

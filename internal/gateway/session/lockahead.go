@@ -31,7 +31,7 @@ const patientAttempts = 2
 // noteWrite adds the tables in which a migration that keeps losing changes rows. Unless a row is named, no turn gets it through their writers.
 func (a *locksAhead) noteWrite(cat *catalog.Catalog, p *plan.Plan) {
 	q, ok := p.Statement.(*plan.Query)
-	if !ok || a.lost < patientAttempts || q.Access.Blind || q.Access.Pointed {
+	if !ok || a.lost < patientAttempts || q.Access.Blind() || q.Access.Pointed() {
 		return
 	}
 	for _, oid := range q.Reached {

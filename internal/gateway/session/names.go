@@ -46,11 +46,11 @@ func (s *session) codeMayUse(p *plan.Plan, name string, test func(*catalog.Relat
 	var reached []uint32
 	switch st := p.Statement.(type) {
 	case *plan.Query:
-		if !st.Access.NoCode {
+		if !st.Access.NoCode() {
 			reached = st.Reached
 		}
 	case *plan.CopyIn:
-		if !st.Access.NoCode {
+		if !st.Access.NoCode() {
 			reached = st.Reached
 		}
 	case *plan.Explain:

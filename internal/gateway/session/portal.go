@@ -194,7 +194,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 // stopsWriting reports whether a step's limit keeps a SELECT from doing, for further rows, what would outlast its transaction.
 func (st *step) stopsWriting() bool {
 	q, ok := st.portal.statement.plan.Statement.(*plan.Query)
-	return ok && st.limit > 0 && !st.portal.whole && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws)
+	return ok && st.limit > 0 && !st.portal.whole && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws())
 }
 
 // runLimited runs the first Execute of a portal, with a row limit.

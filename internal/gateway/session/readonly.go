@@ -38,7 +38,7 @@ func modeMatters(p *plan.Plan) bool {
 // storesNothing reports whether a query does no more than take advisory locks and change settings.
 func storesNothing(q *plan.Query) bool {
 	a := &q.Access
-	return q.Command == "SELECT" && !q.WritesInWith && (!q.Modifies || a.Proof == shardwire.Shallow) && !q.Stores && !a.Draws && a.Shares() && a.Locks == ""
+	return q.Command == "SELECT" && !q.WritesInWith && (!q.Modifies || a.Proof == shardwire.Shallow) && !q.Stores && !a.Draws() && a.Shares() && a.Locks == ""
 }
 
 // checkReadOnly refuses writes where the shards would not.

@@ -98,7 +98,7 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) (me
 		s.join(s.level())
 		return s.askOwnBackend(st)
 	}
-	if st.Access.NoCode {
+	if st.Access.NoCode() {
 		st.Access = st.Access.OnlyCatalogs()
 	}
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, LockTimeout: v.LockTimeout, Statements: []shardwire.Statement{st}}

@@ -241,7 +241,7 @@ func write(shard int) Statement {
 // insert is not proved to be plain, so it goes out with others and does not fuse with their commit.
 func insert(shard int) Statement {
 	s := write(shard)
-	s.Access.Blind = true
+	s.Access.Sight = shardwire.Blind
 	return s
 }
 

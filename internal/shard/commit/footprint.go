@@ -93,12 +93,12 @@ func (f *Footprint) Altering() Footprint {
 // Concerns reports whether f, which Altering gave, may have changed what a statement's plan rests on.
 func (f *Footprint) Concerns(s shardwire.Statement) bool {
 	a := &s.Access
-	return !a.NoCode || s.Options&shardwire.Describe != 0 || f.Alters(s)
+	return !a.NoCode() || s.Options&shardwire.Describe != 0 || f.Alters(s)
 }
 
 // Alters reports whether f, which Altering gave, may have changed one of the tables that a statement reaches, or any code.
 func (f *Footprint) Alters(s shardwire.Statement) bool {
-	if a := &s.Access; a.Shares() && a.NoCode && a.Blind { // it names all its tables, and beyond them can only lock
+	if a := &s.Access; a.Shares() && a.NoCode() && a.Blind() { // it names all its tables, and beyond them can only lock
 		a.Proof = max(a.Proof, shardwire.Proved)
 	}
 	t := touchOf(&s.Access)

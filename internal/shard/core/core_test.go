@@ -277,7 +277,7 @@ func TestAnOldSnapshotIsJudgedByTableAndKeyOnceTheLogHasMovedOn(t *testing.T) {
 
 func TestThoseBehindALockOnATableKeepNoBackend(t *testing.T) {
 	r := newRig(t, 4)
-	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Blind: true}}).run()
+	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Sight: shardwire.Blind}}).run()
 	meetLock := func(request shardwire.Request) *client {
 		c := r.client().send(request, read(accounts, 1))
 		r.step(Event{Kind: Inspected, Branch: &c.Branch, Inspection: &Inspection{Blocked: true, OnTable: true, Blockers: []*Branch{&alter.Branch}}})

@@ -49,7 +49,7 @@ func (c *Core) watch(b *Branch) {
 // likelyToWait reports whether a slow run of s is likely to be a wait for a lock. On a
 // busy shard most are waits for a processor, and asking PostgreSQL would only add to those.
 func likelyToWait(s shardwire.Statement) bool {
-	return s.Changes() && (!s.Access.Proved() || s.Access.LocksTables() || !s.Pins() && !s.Access.Blind && !s.Access.Skips)
+	return s.Changes() && (!s.Access.Proved() || s.Access.LocksTables() || !s.Pins() && !s.Access.Blind() && !s.Access.Waits.Has(shardwire.Skips))
 }
 
 func (c *Core) inspected(b *Branch, seen *Inspection) {

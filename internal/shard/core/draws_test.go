@@ -10,7 +10,7 @@ func TestADrawIsLocatedAgainIfTheSchemaChangedMeanwhile(t *testing.T) {
 	r := newRig(t, 16)
 	r.core.config.HasSequences = true
 	insert := insertTicket(1)
-	insert.Access.Draws = true
+	insert.Access.Sequences |= shardwire.Draws
 	drawer := r.client().send(view(shardwire.Exact, r.fresh()), insert)
 	drawer.Request.Schema = 0 // it stands for a statement that outlives the change
 	r.client().send(shardwire.Request{Flags: shardwire.ChangesSchema, Then: shardwire.Commit}, update(2)).run()

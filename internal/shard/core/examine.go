@@ -41,7 +41,9 @@ func (c *Core) examine(b *Branch) bool {
 	if !ok {
 		return false
 	}
-	runsCode := func(s shardwire.Statement) bool { return s.Changes() && (!s.Access.NoCode || s.Access.Settles) }
+	runsCode := func(s shardwire.Statement) bool {
+		return s.Changes() && (!s.Access.NoCode() || s.Access.Waits.Has(shardwire.Settles))
+	}
 	b.Examination = &Examination{View: view, Since: b.logged, Xid: b.txn.work.Xid, Nests: slices.ContainsFunc(b.Job.Statements, runsCode)}
 	c.Counts.Examinations++
 	c.emit(Examine, b)

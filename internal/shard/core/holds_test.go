@@ -11,7 +11,7 @@ func TestFunctionGetsItsLockOnlyAfterTheCommitsBeforeItsHolders(t *testing.T) {
 	r := newRig(t, 16)
 	holder := r.client().send(shardwire.Request{}, lock(1)).run()
 	call := shardwire.Statement{Effect: shardwire.RunsCode, Access: access(accounts.With(tickets), 1)}
-	call.Access.NoCode, call.Access.Locks = false, accounts
+	call.Access.Code, call.Access.Locks = shardwire.AnyCode, accounts
 	function := r.client().send(shardwire.Request{}, call)
 	seller := r.client().send(committing, insertTicket(1)).run()
 	holder.send(committing).expectWaiting()

@@ -51,7 +51,7 @@ func TestAMoveThatBeginsToLandWhileAStatementWaitsOvertakesIt(t *testing.T) {
 
 func TestAMoveInAChangeOfTheSchemaOvertakes(t *testing.T) {
 	r := newRig(t, 16)
-	ddl := shardwire.Statement{Effect: shardwire.Writes, Access: shardwire.Access{Blind: true}}
+	ddl := shardwire.Statement{Effect: shardwire.Writes, Access: shardwire.Access{Sight: shardwire.Blind}}
 	mover := r.client().send(shardwire.Request{Flags: shardwire.ChangesSchema}, ddl, move(1)).run()
 	slow := r.client().send(shardwire.Request{}, updateSome(1))
 	slow.Job.Watched = 0

@@ -36,7 +36,7 @@ func (b *Branch) mayPark() bool {
 	job := &b.Job
 	keepsPlace := func(s shardwire.Statement) bool {
 		a := &s.Access
-		return s.Changes() && (!a.Proved() || a.LocksTables() || a.Draws) || s.Options&shardwire.CopiesIn != 0
+		return s.Changes() && (!a.Proved() || a.LocksTables() || a.Draws()) || s.Options&shardwire.CopiesIn != 0
 	}
 	// Rows in the outbox will leave, whatever becomes of the Job.
 	return b.purpose == forStatements && b.began && !b.sentRows && !b.outbox.rows && job.End != Prepare && job.Begin != BeginBare &&

@@ -10,7 +10,7 @@ import (
 // Once its rows have left it cannot be undone, so its client would get the cancellation.
 func TestAStatementWhoseRowsWaitInTheOutboxIsNotParked(t *testing.T) {
 	r := newRig(t, 4)
-	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Blind: true}}).run()
+	alter := r.client().send(shardwire.Request{}, shardwire.Statement{Effect: shardwire.RunsCode, Access: shardwire.Access{Sight: shardwire.Blind}}).run()
 	r.round++
 	c := r.client().send(releasing, read(accounts, 1), read(tickets, 1))
 	c.event(Produced)

@@ -170,7 +170,7 @@ func (c *client) expectWaiting() {
 }
 
 func access(tables shardwire.Tables, key uint64) shardwire.Access {
-	return shardwire.Access{Proof: shardwire.Proved, NoCode: true, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
+	return shardwire.Access{Proof: shardwire.Proved, Code: shardwire.NoCode, Keys: shardwire.Keys{Hashes: []uint64{key}}, Reads: tables}
 }
 
 func read(tables shardwire.Tables, key uint64) shardwire.Statement {
@@ -180,7 +180,7 @@ func read(tables shardwire.Tables, key uint64) shardwire.Statement {
 // update changes an account by its key.
 func update(key uint64) shardwire.Statement {
 	a := access(accounts, key)
-	a.Pointed, a.LocksRow, a.Row, a.Writes = true, true, shardwire.RowOf(1, key), accounts
+	a.Grip, a.Row, a.Writes = shardwire.Pinned, shardwire.RowOf(1, key), accounts
 	return shardwire.Statement{Effect: shardwire.Writes, Access: a}
 }
 
@@ -193,7 +193,7 @@ func lock(key uint64) shardwire.Statement {
 
 func insertTicket(key uint64) shardwire.Statement {
 	a := access("", key)
-	a.Blind, a.Writes = true, tickets
+	a.Sight, a.Writes = shardwire.Blind, tickets
 	return shardwire.Statement{Effect: shardwire.Writes, Access: a}
 }
 

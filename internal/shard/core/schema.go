@@ -59,7 +59,7 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 func (c *Core) outlives(r *shardwire.Request) bool {
 	return r.Schema == c.version() || !c.missed(r, func(e *commit.Entry) bool {
 		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
-			return concerns(e, s) && (e.ChangesCode || s.Access.LocksTables() && !s.Access.NoCode || s.Options&shardwire.Describe != 0 || alters(e, s))
+			return concerns(e, s) && (e.ChangesCode || s.Access.LocksTables() && !s.Access.NoCode() || s.Options&shardwire.Describe != 0 || alters(e, s))
 		})
 	})
 }
@@ -74,7 +74,7 @@ func concerns(e *commit.Entry, s shardwire.Statement) bool {
 
 func alters(e *commit.Entry, s shardwire.Statement) bool {
 	if e.ChangesOnlyCode() {
-		return !s.Access.NoCode || !s.Access.Proved()
+		return !s.Access.NoCode() || !s.Access.Proved()
 	}
 	return e.Alters(s)
 }
@@ -107,7 +107,7 @@ func (c *Core) stillPlanned(b *Branch) bool {
 	case checked == 0:
 		return true
 	case !locksLate(&b.Job.Statements[checked-1]): // its functions use no table, unless they are replaced
-		return b.Job.Statements[checked-1].Access.NoCode || r.Schema >= c.codeChanged && !slices.ContainsFunc(c.changes, schemaChange.landsCode)
+		return b.Job.Statements[checked-1].Access.NoCode() || r.Schema >= c.codeChanged && !slices.ContainsFunc(c.changes, schemaChange.landsCode)
 	}
 	return !c.missed(r, func(e *commit.Entry) bool { return alters(e, b.Job.Statements[checked-1]) })
 }

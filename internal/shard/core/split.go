@@ -139,6 +139,6 @@ func meetsStrays(r *shardwire.Request) bool {
 	return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
 		a := &s.Access
 		searches := !a.Proved() || a.LocksTables() || !shardwire.Catalogs.Covers(a.Reads.With(a.Locks))
-		return searches && !a.Sifted && s.Options&shardwire.Describe == 0
+		return searches && !a.Care.Has(shardwire.Sifted) && s.Options&shardwire.Describe == 0
 	})
 }

@@ -75,7 +75,7 @@ func laneWorthy(r *shardwire.Request) bool {
 	s := &r.Statements[0]
 	return r.View.Mode != shardwire.Bare && r.Then == shardwire.Release && r.Role != "" && r.Schema != 0 &&
 		!r.Flags.Has(shardwire.Hold|shardwire.Bulk) && r.Times.Transaction == 0 && len(s.SQL) <= maxQuickText &&
-		s.Effect == shardwire.Reads && s.Access.Traceless && !s.Access.Recalls && !s.Access.Folds &&
+		s.Effect == shardwire.Reads && s.Access.Care.Has(shardwire.Traceless) && !s.Access.Sequences.Has(shardwire.Recalls) && s.Access.Code != shardwire.Folds &&
 		s.Options&^(shardwire.WithRowDescription|shardwire.Unprepared|shardwire.Privileged) == 0
 }
 

@@ -239,13 +239,13 @@ func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Fa
 
 func conduct(s *shardwire.Statement) pool.Conduct {
 	a := &s.Access
-	return pool.Conduct{Traceless: a.Traceless, NoCode: a.NoCode, Draws: s.MayDraw(), Recalls: a.Recalls, Forgets: a.Forgets, Folds: a.Folds}
+	return pool.Conduct{Traceless: a.Care.Has(shardwire.Traceless), NoCode: a.NoCode(), Draws: s.MayDraw(), Recalls: a.Sequences.Has(shardwire.Recalls), Forgets: a.Sequences.Has(shardwire.Forgets), Folds: a.Code == shardwire.Folds}
 }
 
 // queueBind queues a user's statement up to its Execute.
 func queueBind(backend *pool.Backend, s *shardwire.Statement, types []uint32, bind []byte, schema uint64) {
 	if s.Options&shardwire.Unprepared != 0 {
-		backend.QueueUnprepared(s.SQL, types, bind, schema, s.Access.Pointed)
+		backend.QueueUnprepared(s.SQL, types, bind, schema, s.Access.Pointed())
 	} else {
 		backend.QueueBind(s.SQL, types, bind, schema)
 	}

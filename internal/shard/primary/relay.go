@@ -129,7 +129,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 		// Debugging settings could print the token among a statement's parameters.
 		if s.Options&shardwire.Privileged != 0 {
 			notice := sqlerr.Decode(m.Body())
-			if !s.Access.Heard || !slices.Contains([]string{"INFO", "NOTICE", "WARNING"}, notice.SeverityUnlocalized) {
+			if s.Options&shardwire.Heard == 0 || !slices.Contains([]string{"INFO", "NOTICE", "WARNING"}, notice.SeverityUnlocalized) {
 				return
 			}
 			notice.Where = ""

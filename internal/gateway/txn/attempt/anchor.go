@@ -26,7 +26,7 @@ var errSettingsBetweenLocks = sqlerr.Unsupported("Change settings before the fir
 	"at REPEATABLE READ, settings cannot change between the LOCK statements that begin a transaction")
 
 // readEverything proves nothing of what it reads.
-var readEverything = []shardwire.Statement{{SQL: "SELECT", Access: shardwire.Access{Traceless: true, NoCode: true}}}
+var readEverything = []shardwire.Statement{{SQL: "SELECT", Access: shardwire.Access{Care: shardwire.Traceless, Code: shardwire.NoCode}}}
 
 func (a *Attempt) holdForAnchor() {
 	a.view.anchor, a.fragileSince = anchoring, a.env.Now()

@@ -86,7 +86,7 @@ func (a *Attempt) spreadLocks() error {
 }
 
 func lockStatement(locks []shardwire.TableLock) shardwire.Statement {
-	access := shardwire.Access{Proof: shardwire.Proved, Blind: true, Traceless: true, NoCode: true, Mode: shardwire.AccessExclusive, Keys: shardwire.Keys{All: true}}
+	access := shardwire.Access{Proof: shardwire.Proved, Sight: shardwire.Blind, Care: shardwire.Traceless, Code: shardwire.NoCode, Mode: shardwire.AccessExclusive, Keys: shardwire.Keys{All: true}}
 	var tables []string
 	for _, l := range locks {
 		access.Locks.Add(shardwire.Table(l.Table))

@@ -26,7 +26,7 @@ func (s *Statement) exempt() bool { return s.Blind() || s.Pins() }
 // onlyLocks reports whether s is there to take table or advisory locks, as LOCK and DDL are.
 // A transaction that starts with it takes its snapshot only when it first reads.
 func (s *Statement) onlyLocks() bool {
-	return s.Changes() && s.Access.Blind && (s.Access.LocksTables() || !s.Access.Lockless() && s.Access.Writes == "")
+	return s.Changes() && s.Access.Blind() && (s.Access.LocksTables() || !s.Access.Lockless() && s.Access.Writes == "")
 }
 
 func (s *Statement) mayWrite() bool {
@@ -201,7 +201,8 @@ func (a *Attempt) Send(r *Run) error {
 		}
 		if a.savepoints.resumable() {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
-			s.Access.Row, s.Access.Pointed = 0, false
+			s.Access.Row = 0
+			s.Access.Grip &^= shardwire.Pointed
 		}
 		a.view.sawLater = a.view.sawLater || a.wrote && !s.Joined && !s.exempt()
 		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL && !s.onlyLocks()

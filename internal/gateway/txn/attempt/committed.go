@@ -21,7 +21,7 @@ func (a *Attempt) cutCommitted(r *Run) int {
 		to++
 	}
 	// Plain inserts see no snapshot.
-	if inserts := r.keyedRun(from, func(s *Statement) bool { return s.Access.Blind && s.Changes() && !r.ChecksKeys }); inserts > to {
+	if inserts := r.keyedRun(from, func(s *Statement) bool { return s.Access.Blind() && s.Changes() && !r.ChecksKeys }); inserts > to {
 		return inserts
 	}
 	// Plain reads wait for nothing, so a snapshot that is taken now serves them all.

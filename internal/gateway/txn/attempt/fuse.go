@@ -74,7 +74,7 @@ func (a *Attempt) preparesAtOnce(r *Run) bool {
 func (r *Run) isPlainWrite(i int) bool {
 	s := &r.Statements[i]
 	// What the gateway makes of a statement's parts must not fail once they have committed.
-	combined := !r.standsAlone(i) && (!s.Access.Blind || s.Access.Keys.All)
+	combined := !r.standsAlone(i) && (!s.Access.Blind() || s.Access.Keys.All)
 	return s.Effect == shardwire.Writes && s.Access.Proved() && s.exempt() && !combined && !s.copiesIn()
 }
 

@@ -13,7 +13,9 @@ import (
 func (s *Stream) noteAdvisory(c *Call) {
 	r := &c.request
 	s.advisory = (s.advisory || c.began) && r.View.Mode == shardwire.Late && c.Err == nil && !r.Flags.Has(shardwire.SessionLocks) &&
-		!slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool { return !s.Access.Advises && s.Options&shardwire.Describe == 0 })
+		!slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool {
+			return s.Access.Sight != shardwire.Advises && s.Options&shardwire.Describe == 0
+		})
 }
 
 // mayRestart reports whether s can begin anew with the attempt's next statements.

@@ -190,7 +190,7 @@ func (a *Attempt) planReservations(b *Batch) (turns []turn) {
 		return nil
 	}
 	for i := range b.Statements {
-		if s := &b.Statements[i]; s.Turn() == 0 && s.Changes() && s.Access.Proved() && !s.Blind() && !s.Access.Skips && len(turns) < maxTurns {
+		if s := &b.Statements[i]; s.Turn() == 0 && s.Changes() && s.Access.Proved() && !s.Blind() && !s.Access.Waits.Has(shardwire.Skips) && len(turns) < maxTurns {
 			h.toReserve, turns = append(h.toReserve, sighting{s.Shard, s.Access}), append(turns, turn{shard: s.Shard})
 		}
 	}

@@ -185,7 +185,7 @@ func controlStatement(sql string) shardwire.Statement {
 	return shardwire.Statement{
 		SQL:    sql,
 		Effect: shardwire.Writes,
-		Access: shardwire.Access{Proof: shardwire.Proved, Blind: true, Traceless: true, NoCode: true},
+		Access: shardwire.Access{Proof: shardwire.Proved, Sight: shardwire.Blind, Care: shardwire.Traceless, Code: shardwire.NoCode},
 	}
 }
 

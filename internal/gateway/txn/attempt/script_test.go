@@ -229,7 +229,8 @@ func (s *script) retry(cause error) {
 var tableA, tableB = shardwire.Table(101), shardwire.Table(102)
 
 func statement(sql string, shard int, effect shardwire.Effect, access shardwire.Access) Statement {
-	access.Proof, access.Traceless = shardwire.Proved, true
+	access.Proof = shardwire.Proved
+	access.Care |= shardwire.Traceless
 	access.Keys.Hashes = []uint64{uint64(shard)}
 	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: sql, Effect: effect, Access: access}}
 }
@@ -240,7 +241,7 @@ func read(shard int, table shardwire.Tables) Statement {
 
 // update names its row, and sweep does not.
 func update(shard int, row shardwire.Row) Statement {
-	return statement("update", shard, shardwire.Writes, shardwire.Access{Reads: tableA, Writes: tableA, Pointed: true, LocksRow: true, Row: row})
+	return statement("update", shard, shardwire.Writes, shardwire.Access{Reads: tableA, Writes: tableA, Grip: shardwire.Pinned, Row: row})
 }
 
 func sweep(shard int) Statement {
@@ -248,11 +249,11 @@ func sweep(shard int) Statement {
 }
 
 func insert(shard int) Statement {
-	return statement("insert", shard, shardwire.Writes, shardwire.Access{Writes: tableA, Blind: true})
+	return statement("insert", shard, shardwire.Writes, shardwire.Access{Writes: tableA, Sight: shardwire.Blind})
 }
 
 func lock(shard int) Statement {
-	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: "lock", Effect: shardwire.Writes, Access: shardwire.Access{Blind: true}}}
+	return Statement{Shard: shard, Statement: shardwire.Statement{SQL: "lock", Effect: shardwire.Writes, Access: shardwire.Access{Sight: shardwire.Blind}}}
 }
 
 func joined(s Statement) Statement {

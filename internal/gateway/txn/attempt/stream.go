@@ -76,7 +76,7 @@ func (s *Stream) unfit() error {
 // neededBy reports whether a statement could miss anything, or wait for the branch itself, if it ran elsewhere.
 func (s *Stream) neededBy(statement *Statement) bool {
 	access := &statement.Access
-	return statement.Changes() || s.holds && (!access.Proved() || access.Recalls || access.Reads.Meets(s.private) || s.private == shardwire.AllTables)
+	return statement.Changes() || s.holds && (!access.Proved() || access.Sequences.Has(shardwire.Recalls) || access.Reads.Meets(s.private) || s.private == shardwire.AllTables)
 }
 
 // Reached reports whether the attempt has a branch on a shard.
@@ -316,7 +316,7 @@ func (s *Stream) noteEffects(c *Call, done *shardwire.Done) {
 		}
 		s.holds = true
 		s.private = s.private.With(statement.Access.Writes).With(statement.Access.Locks)
-		if !statement.Access.Proved() || !statement.Access.Traceless || statement.Access.LocksTables() {
+		if !statement.Access.Proved() || !statement.Access.Care.Has(shardwire.Traceless) || statement.Access.LocksTables() {
 			s.private = shardwire.AllTables
 		}
 	}

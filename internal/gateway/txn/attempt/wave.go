@@ -166,7 +166,7 @@ func (a *Attempt) wouldLockInVain(r *Run) bool {
 
 // pauses reports whether the wave may have more rows than its client takes at once.
 func (r *Run) pauses() bool {
-	return r.Pauses && slices.ContainsFunc(r.statements(), func(s Statement) bool { return !s.Access.Pointed })
+	return r.Pauses && slices.ContainsFunc(r.statements(), func(s Statement) bool { return !s.Access.Pointed() })
 }
 
 // assign adds statement i to its shard's call, or to a second one if it runs apart from the branch.
