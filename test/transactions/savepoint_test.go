@@ -15,23 +15,28 @@ func TestASavepointDoesNotHideTheLossOfABranch(t *testing.T) {
 	} {
 		t.Run(level, func(t *testing.T) {
 			s := setUp(t, withoutTurns)
-			s.do("ALTER TABLE @t ADD CHECK (n >= 0); UPDATE @t SET n = 5 WHERE id = @1")
-			other := s.another(1)
-			other.do("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE @t SET n = n WHERE id = @1")
-			s.do("BEGIN ISOLATION LEVEL " + level + "; " + values)
-			s.do("INSERT INTO @t VALUES (@0, 70), (@1, 70); SAVEPOINT fee")
-			id := s.ID()
-			s.want("UPDATE @t SET n = n - 1 WHERE id IN (@0, @1) AND n < 70", "", "23514")
-			other.AwaitBlocked(id)
-			other.do(rival)
-			// Until the branch is gone, the rollback's cancel could come first, and rightly save it.
-			shard := testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 1)))
-			shard.Await("0", s.names.Replace("SELECT count(*) FROM pg_locks WHERE relation = 'public.@t'::regclass"))
-			s.want("ROLLBACK TO fee", "", "40001")
-			s.do("COMMIT")
-			s.want("SELECT count(*) FROM @t WHERE n = 70", "0", "")
+			s.do("ALTER TABLE @t ADD CHECK (n >= 0)")
+			s.do("SET default_transaction_isolation = '" + level + "'")
+			other, shard := s.another(1), testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 1)))
+			// The gateway soon cancels that part, which rightly saves the branch. Every round is checked, until the conflict has come first.
+			testcluster.Eventually(t, "a round that loses the branch", func() bool { return s.losesBranch(other, rival, shard) || t.Failed() })
 		})
 	}
+}
+
+// losesBranch runs one round, and checks that the transaction commits on both shards or on neither.
+func (s *session) losesBranch(other *session, rival string, shard testcluster.Session) bool {
+	s.do("DELETE FROM @t; INSERT INTO @t VALUES (@0, 0), (@1, 5)")
+	other.do("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE @t SET n = n WHERE id = @1")
+	s.do("BEGIN; " + values)
+	s.do("INSERT INTO @t VALUES (@0, 70), (@1, 70); SAVEPOINT fee")
+	s.want("UPDATE @t SET n = n - 1 WHERE id IN (@0, @1) AND n < 70", "", "23514")
+	other.do(rival)
+	shard.Await("0", s.names.Replace("SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 'public.@t'::regclass AND state = 'active'"))
+	_, code := s.send("ROLLBACK TO fee")
+	s.do("COMMIT")
+	s.want("SELECT count(*) FROM @t WHERE n = 70", map[string]string{"": "2", "40001": "0"}[code], "")
+	return code != ""
 }
 
 // The savepoint reaches each shard with the batch, whose results a cancel may drop. Others' commits make them wait.

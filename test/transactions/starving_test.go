@@ -26,6 +26,7 @@ func TestMigrationThatEndsWithABusyRowWithoutAKey(t *testing.T) {
 func TestWriterOfABusyRowWithoutAKey(t *testing.T) {
 	s := setUp(t, withTurns)
 	defer s.besideBusyRow()()
+	s.do("SET sluice.retry_timeout = '2s'")
 	s.want("BEGIN; UPDATE @t SET n = 1; "+busyRow+"; COMMIT", "", "")
 	s.want("BEGIN; "+busyRow, "", "")
 	s.do("COMMIT")
