@@ -6,7 +6,7 @@
 // Protocols that send much must therefore bring their own credits. Handlers
 // run on the link's reading goroutine and must not block.
 //
-// Only the dialling side opens streams. A link with open streams that stays
+// Either side may open streams, but the dialling side takes none before Answer. A link with open streams that stays
 // silent for SilenceLimit is closed; an idle link sends nothing. A node can
 // relay a link to another that the dialler cannot reach (relay.go).
 package link
@@ -53,7 +53,6 @@ var ErrBroken = errors.New("link broken")
 // Conn is one link.
 type Conn struct {
 	socket net.Conn
-	mux    *Mux // nil on the dialling side
 	wake   chan struct{}
 	done   chan struct{}
 	heard  atomic.Bool
@@ -65,25 +64,38 @@ type Conn struct {
 	wrote   bool
 
 	mu     sync.Mutex
+	mux    *Mux
 	unsent []byte
 	// loans belong into unsent, and have lent bytes.
 	loans   []loan
 	lent    int
 	sent    Texts
 	streams map[uint32]*Stream
-	lastID  uint32
-	err     error
+	// lastID is odd on the listening side, and even on the other.
+	lastID uint32
+	err    error
 }
 
+// start takes a Mux on the listening side only.
 func start(socket net.Conn, mux *Mux) *Conn {
 	c := &Conn{
 		socket: socket, mux: mux, streams: map[uint32]*Stream{},
 		wake: make(chan struct{}, 1), done: make(chan struct{}),
 	}
+	if mux != nil {
+		c.lastID = 1
+	}
 	go c.readLoop()
 	go c.writeLoop()
 	go c.watch()
 	return c
+}
+
+// Answer has mux take the streams that the listening side opens.
+func (c *Conn) Answer(mux *Mux) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.mux = mux
 }
 
 // Done is closed once the link is broken.

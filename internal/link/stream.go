@@ -41,8 +41,8 @@ func (c *Conn) Open(h Handler) (*Stream, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	for c.lastID++; c.lastID == 0 || c.streams[c.lastID] != nil; {
-		c.lastID++
+	for c.lastID += 2; c.lastID == 0 || c.streams[c.lastID] != nil; {
+		c.lastID += 2
 	}
 	s := &Stream{conn: c, handler: h, id: c.lastID}
 	c.streams[s.id] = s
@@ -85,11 +85,11 @@ func (s *Stream) send(m Message, flags byte) {
 func (c *Conn) deliver(id uint32, kind Kind, flags byte, payload []byte) {
 	first, last := flags&flagFirst != 0, flags&flagLast != 0
 	c.mu.Lock()
-	s := c.streams[id]
+	s, mux := c.streams[id], c.mux
 	switch {
 	case id == 0 && first: // a ping
 		c.appendFrame(0, 0, nil)
-	case s == nil && first && c.mux != nil:
+	case s == nil && first:
 		s = &Stream{conn: c, id: id, known: true}
 		c.streams[id] = s
 	}
@@ -102,12 +102,11 @@ func (c *Conn) deliver(id uint32, kind Kind, flags byte, payload []byte) {
 		return
 	}
 	if s.handler == nil {
-		accept := c.mux.streams[kind]
-		if accept == nil {
+		if mux == nil || mux.streams[kind] == nil {
 			s.Close()
 			return
 		}
-		s.handler = accept(s)
+		s.handler = mux.streams[kind](s)
 	}
 	if kind != 0 {
 		s.handler.Receive(kind, payload)

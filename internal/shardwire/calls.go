@@ -37,6 +37,15 @@ type Resolve struct {
 	Force bool
 }
 
+// MethodPassOn is the one call that a gateway answers, on the links that it has dialled. It takes a PassOn, and gives the Resolution.
+const MethodPassOn = "gateway.resolve"
+
+// PassOn asks a gateway to put a participant's question to the home, so that the two shards need no link.
+type PassOn struct {
+	Home     int
+	Question Resolve
+}
+
 // Fate is what a home knows of an attempt.
 type Fate byte
 

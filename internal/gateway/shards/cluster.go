@@ -58,6 +58,8 @@ type Cluster struct {
 	topology *topology.Client
 	key      secret.Secret
 	dialing  singleflight.Group
+	// calls answers the primaries.
+	calls *link.Mux
 	// peers is by shard. It only grows, under mu.
 	peers atomic.Pointer[[]*peer]
 	// unserved counts pulses, so that time for which the gateway was paused does not count.
@@ -69,7 +71,8 @@ type Cluster struct {
 
 // New returns a Cluster with no links yet. The topology must have loaded.
 func New(t *topology.Client, key secret.Secret) *Cluster {
-	c := &Cluster{topology: t, key: key}
+	c := &Cluster{topology: t, key: key, calls: link.NewMux()}
+	link.HandleCall(c.calls, shardwire.MethodPassOn, c.passOn)
 	c.peers.Store(new([]*peer))
 	c.Grow(t.Current().Settled())
 	return c
@@ -192,6 +195,7 @@ func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan si
 // install puts l in the place of old, or closes it.
 func (c *Cluster) install(shard int, lane Lane, old, l *Link) {
 	l.KeepHeard()
+	l.Answer(c.calls)
 	// Checking after the store leaves no gap in which Run could miss the link.
 	if !c.peer(shard).links[lane].CompareAndSwap(old, l) || c.deposed(shard, l) {
 		l.Close()

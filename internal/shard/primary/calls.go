@@ -21,6 +21,8 @@ const (
 	// callPatience bounds a call's wait for the lease, or for a standby.
 	callPatience = 5 * time.Second
 	leasePoll    = 2 * time.Millisecond
+	// gatewayPatience is how long a gateway that has stalled can hold up the readers of its prepared branches.
+	gatewayPatience = 150 * time.Millisecond
 )
 
 var (
@@ -89,7 +91,7 @@ func (t *term) resolve(ctx context.Context, q shardwire.Resolve) (shardwire.Reso
 func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 	e := core.Event{Kind: core.Answered, Branch: &b.Branch}
 	defer func() { t.report(e) }()
-	r, err := t.askHome(int(home), q)
+	r, err := t.askFor(b, int(home), q)
 	if err != nil {
 		slog.Debug("the home did not answer", "transaction", q.Attempt.ID.String(), "home", home, "error", err)
 		return
@@ -98,6 +100,19 @@ func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 		forcedResolution.Log(q.Attempt.ID, "attempt", q.Attempt.N, "home", home, "committed", r.Fate == shardwire.Committed)
 	}
 	e.Resolution = &r
+}
+
+// askFor asks through b's gateway if it can. That is linked to both shards, and links between shards would grow with the square of their number.
+func (t *term) askFor(b *branch, home int, q shardwire.Resolve) (r shardwire.Resolution, err error) {
+	if b.stream != nil && !q.Force {
+		ctx, cancel := context.WithTimeout(t.ctx, gatewayPatience)
+		defer cancel()
+		if b.stream.Conn().Call(ctx, shardwire.MethodPassOn, shardwire.PassOn{Home: home, Question: q}, &r) == nil {
+			t.passedOn.Add(1)
+			return r, nil
+		}
+	}
+	return t.askHome(home, q)
 }
 
 // lookup answers once the rows that it has found or written are durable. Lookups that wait for that together share one flush.

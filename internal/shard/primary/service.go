@@ -97,7 +97,7 @@ func New(config Config) *Service {
 		config.MaxBackends = DefaultMaxBackends
 	}
 	s := &Service{config: config}
-	s.past.Store(countsOf(core.Counts{}, &lanes{}))
+	s.past.Store(countsOf(core.Counts{}, &lanes{}, 0))
 	prometheus.Unregister(s)   // that of a node which has started afresh
 	_ = prometheus.Register(s) // it cannot fail now
 	return s

@@ -82,14 +82,14 @@ type counts struct {
 func (t *term) counts() *counts {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return countsOf(t.core.Counts, &t.lanes)
+	return countsOf(t.core.Counts, &t.lanes, t.passedOn.Load())
 }
 
-func countsOf(c core.Counts, l *lanes) *counts {
+func countsOf(c core.Counts, l *lanes, passedOn uint64) *counts {
 	return &counts{turnWaited: c.TurnWaited, events: map[string]uint64{
 		"lane_read": l.reads, "lane_batch": l.batches, "rerun": c.Reruns, "snapshot_import": c.Imports,
 		"wait_for_commit": c.CommitWaits, "wait_for_turn": c.TurnWaits, "probe": c.Probes, "examination": c.Examinations, "cleared": c.Cleared,
-		"commit": c.Commits, "prepare": c.Prepares, "resolve_sent": c.Questions, "failure": c.Failures, "epoch": c.Epochs,
+		"commit": c.Commits, "prepare": c.Prepares, "resolve_sent": c.Questions, "resolve_passed_on": passedOn, "failure": c.Failures, "epoch": c.Epochs,
 	}}
 }
 

@@ -40,6 +40,8 @@ type term struct {
 	calls    atomic.Int32
 	sweep    sweep
 	examiner examiner
+	// passedOn counts the questions to homes that gateways have carried.
+	passedOn atomic.Uint64
 
 	// maxView is the longest in-progress list that PostgreSQL imports.
 	maxView int
