@@ -88,6 +88,11 @@ func (f *Function) widen(u Usage) bool {
 // DistributionFunctions are the functions that declare placement. A statement that calls one is DDL.
 var DistributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
 
+// Declares reports whether a function is one of those, or declares a column additive.
+func Declares(schema, name string) bool {
+	return slices.Contains(DistributionFunctions, name) || schema == "sluice" && name == "set_additive"
+}
+
 func (c *Catalog) functionUsage(f *Function) Usage {
 	u := c.usage(f.code, f, c.TypesIn(nil, []*Function{f}))
 	u.Code = u.Code || !f.Aggregate

@@ -183,6 +183,8 @@ type Column struct {
 	Identity string
 	// Generated marks a column computed from others. It has no Default.
 	Generated bool
+	// Additive says that additions to it may be put off until the commit.
+	Additive bool
 	// Sequence is the OID of the sequence that Default draws on, or zero.
 	Sequence uint32
 }

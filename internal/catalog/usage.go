@@ -142,7 +142,7 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		c.useTable(&u, code, t)
 	}
 	for _, call := range code.Calls {
-		u.DDL = u.DDL || !call.Field && slices.Contains(DistributionFunctions, call.Name.Name)
+		u.DDL = u.DDL || !call.Field && Declares(call.Schema, call.Name.Name)
 		if !call.Field && c.SumsSize(call.Name.Name) {
 			u.widen(Unknown, "calls "+call.Name.Name+", which would see one shard")
 		}
@@ -246,7 +246,7 @@ func (c *Catalog) calledAs(call routine.Call) []*Function {
 		})
 	}
 	path := Path(append(c.SchemasWith(name), c.typeSchemas[name]...))
-	if slices.Contains(DistributionFunctions, name) {
+	if Declares(schema, name) {
 		return nil
 	}
 	return c.Candidates(path, schema, name, call.Arguments)

@@ -22,6 +22,7 @@ BEGIN
     UNION ALL SELECT concat_ws(' ', enumtypid::regtype, enumlabel, enumsortorder) FROM pg_enum
     UNION ALL SELECT concat_ws(' ', nspname, nspacl) FROM pg_namespace WHERE nspname !~ '^pg_'
     UNION ALL SELECT concat_ws(' ', (pg_identify_object(classoid, objoid, objsubid)).identity, label) FROM sluice.labels
+    UNION ALL SELECT concat_ws(' ', table_name, column_name, 'additive') FROM sluice.additive_columns
     -- No event trigger tells of these. Large objects are on shard 0 alone.
     UNION ALL SELECT concat_ws(' ', roleid::regrole, member::regrole, to_jsonb(m) - '{oid, roleid, member, grantor}'::text[]) FROM pg_auth_members m
     UNION ALL SELECT concat_ws(' ', classid, refobjid::regrole, deptype) FROM pg_shdepend

@@ -66,6 +66,7 @@ BEGIN
     'Collation', CASE WHEN attcollation NOT IN (0, 100) THEN attcollation::regcollation::text END,
     'Nondeterministic', (SELECT true FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic),
     'NotNull', attnotnull, 'Identity', nullif(attidentity::text, ''), 'Generated', nullif(attgenerated <> '', false),
+    'Additive', (SELECT true FROM pg_seclabel WHERE (objoid, classoid, objsubid, provider) = (target, 'pg_class'::regclass::oid, a.attnum, 'sluice_additive')),
     'Default', CASE WHEN attgenerated <> '' THEN NULL
       WHEN attidentity <> '' THEN format('sluice.nextval(%L::regclass)', s.sequence::regclass)
       WHEN atthasdef AND to_regproc('sluice.' || sluice.stand_in_name(target, attname)) IS NOT NULL

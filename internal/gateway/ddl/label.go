@@ -38,6 +38,8 @@ func (c *change) label(s *pg.SecLabelStmt) error {
 func labelCall(s *pg.SecLabelStmt) (shardwire.Statement, error) {
 	name := tree.Strings(s.Object.GetList().GetItems())
 	switch routine := s.Object.GetObjectWithArgs(); {
+	case s.Provider == "sluice_additive" && s.Objtype == pg.ObjectType_OBJECT_COLUMN && s.Label == "additive" && len(name) > 1:
+		return sql("SELECT sluice.set_additive($1, $2)", qualified(name[:len(name)-1]), name[len(name)-1]), nil
 	case s.Provider != "sluice":
 	case s.Objtype == pg.ObjectType_OBJECT_COLUMN && s.Label == "shard key" && len(name) > 1:
 		return sql("SELECT sluice.place_table($1, $2, true)", qualified(name[:len(name)-1]), name[len(name)-1]), nil

@@ -24,8 +24,8 @@ var signalFunctions = map[string]string{
 }
 
 func (s source) changesSchema(n *pg.Node) bool {
-	name := tree.Builtin(n)
-	return slices.Contains(catalog.DistributionFunctions, name) || s.holdsDDL(n.GetFuncCall())
+	schema, name := tree.Name(n.GetFuncCall().GetFuncname())
+	return (tree.Builtin(n) != "" || schema == "sluice") && catalog.Declares(schema, name) || s.holdsDDL(n.GetFuncCall())
 }
 
 func (s source) holdsDDL(call *pg.FuncCall) bool {
