@@ -38,6 +38,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |
 | Transactions | [boundary](boundary.md) | What keeps a replay from following a result? |
 | | [table-locks](table-locks.md) | What stands in for the lock that a read does not keep? |
+| | [serializable](serializable.md) | How are transactions made serializable across shards? |
 | | [conflicts](conflicts.md) | Which transactions really conflict? |
 | | [lock-scenarios](lock-scenarios.md) | How is the lock rule checked for pairs that nobody thought of? |
 | | [contention](contention.md) | How do transactions queue for contested rows? |

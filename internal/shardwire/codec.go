@@ -88,7 +88,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 		})
 		d.access(&r.Statements[len(r.Statements)-1].Access, texts)
 	}
-	d.bad = d.bad || r.View.Mode > Bare || r.Then > Commit
+	d.bad = d.bad || r.View.Mode > Certify || r.Then > Commit
 	return d.finish()
 }
 

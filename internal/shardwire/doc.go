@@ -113,6 +113,17 @@
 // with the outcome, and come in the Done or else in the Resolution. Anything more is sent
 // as Rows, and the node commits only once the gateway has answered a Receipt.
 //
+// # Certifying
+//
+// A SERIALIZABLE attempt runs as at REPEATABLE READ. If it writes, all that it has seen must also be unchanged at its
+// commit's timestamp, so that the order of timestamps is a serial one. The home checks its own part as it decides,
+// under Certify. If the attempt has read other shards, the timestamp must be known before:
+//
+//  1. While the participants prepare, the home gets Propose. The highest of all votes and a fresh tick is the timestamp.
+//  2. Each other shard that was read gets a check under Certify. It raises its clock, so later writers commit later.
+//  3. The home commits at exactly that timestamp. If a reader has waited too long and passed it, the
+//     answer is Behind, with a new vote, and the gateway goes back to step 2.
+//
 // # Deadlocks
 //
 // When a Request begins to wait for another branch, the node sends a Probe on that branch's stream,

@@ -129,6 +129,8 @@ const (
 	Movable
 	// Bare runs one statement outside a transaction block, such as VACUUM.
 	Bare
+	// Certify has no statements. It requires that Seen is the same at the attempt's commit as at At. Floor is that commit's timestamp, after Propose.
+	Certify
 )
 
 // Then says what follows a Request's statements if they all succeed.
@@ -141,6 +143,8 @@ const (
 	Release
 	// Settle runs whatever commit would otherwise run that may block or fail, and keeps the branch.
 	Settle
+	// Propose settles, and keeps a timestamp free for the home's Commit. It is in Done.Commit.
+	Propose
 	// Prepare settles and prepares the branch, if it joins.
 	Prepare
 	// Commit settles, and commits with an outcome row if the branch has an xid or the Request has Record.

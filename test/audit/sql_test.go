@@ -4,40 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/sluicedb/sluice/test/testcluster"
 )
-
-func TestSerializableIsNeverWeakened(t *testing.T) {
-	for _, sql := range []string{
-		"BEGIN ISOLATION LEVEL SERIALIZABLE",
-		"START TRANSACTION READ ONLY, ISOLATION LEVEL SERIALIZABLE, DEFERRABLE",
-		"BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
-		"BEGIN; SET LOCAL transaction_isolation = 'SERIALIZABLE'",
-		"SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
-		`SET "Default_Transaction_Isolation" = 'Serializable'`,
-		"SELECT set_config('default_transaction_isolation', 'serializable', false)",
-	} {
-		_, err := connect(t, 0).Try(sql)
-		testcluster.WantError(t, err, "0A000")
-	}
-	// A default from elsewhere may be refused where it is set, at the login or at the first statement.
-	s := connect(t, 0)
-	s.Run("CREATE ROLE strict LOGIN PASSWORD 'p'")
-	_, refused := s.Try("ALTER ROLE strict SET default_transaction_isolation = serializable")
-	for _, query := range []string{"default_transaction_isolation=serializable", "options=-c%20default_transaction_isolation%3Dserializable", "user=strict&password=p"} {
-		conn, err := pgx.Connect(t.Context(), cluster.DSNs()[0]+"?"+query)
-		if err == nil {
-			_, err = testcluster.Session{Conn: conn, T: t}.Try("SELECT 1")
-			_ = conn.Close(t.Context())
-		}
-		if err == nil && strings.HasPrefix(query, "user") {
-			err = refused
-		}
-		testcluster.WantError(t, err, "0A000")
-	}
-}
 
 func TestIsolationLevels(t *testing.T) {
 	s, rival := connect(t, 0), connect(t, 1)

@@ -21,7 +21,7 @@ func TestDatabaseSettingsAreDefaultsAndSurviveADump(t *testing.T) {
 	admin.Want("repeatable read; UTC; 16MB; public", shown)
 	source.Session(t, 0).Want("read committed; Africa/Cairo; 16MB; public", shown) // the role's own search path wins
 
-	admin.Fails("0A000", "ALTER DATABASE sluice SET default_transaction_isolation = serializable")
+	admin.Fails("22023", "ALTER DATABASE sluice SET default_transaction_isolation = strict")
 	admin.Fails("22023", "ALTER DATABASE sluice SET timezone = 'Nowhere'")
 	admin.Fails("42501", "DO 'BEGIN CREATE TABLE x (); ALTER DATABASE sluice SET work_mem = 99; END'")
 	admin.RunEach("CREATE ROLE guest ROLE sluice", "SET ROLE guest")

@@ -87,8 +87,6 @@ func TestSettingsNeitherLeakNorWeaken(t *testing.T) {
 	b.Fails("0A000", "select currval('counter')")
 	b.Fails("0A000", "select lastval()")
 	a.Want("on", "show synchronous_commit")
-	a.Fails("0A000", "begin isolation level serializable")
-	a.Fails("0A000", "set default_transaction_isolation = serializable")
 	a.Fails("0A000", "set standard_conforming_strings = off")
 	a.Fails("42704", "set sluice.nothing = 1")
 	a.Fails("22023", "set sluice.result_buffer = '1TB'")

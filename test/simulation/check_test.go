@@ -22,7 +22,9 @@ const (
 	realTime check = "real time"
 	// lockRule: and all that the earlier holders of its locks have committed.
 	lockRule check = "lock rule"
-	lookups  check = "lookups"
+	// serial: what a SERIALIZABLE transaction has read is unchanged at its commit.
+	serial  check = "serial order"
+	lookups check = "lookups"
 	// replays: nothing is run again once its client has seen a result.
 	replays check = "replays"
 	// builtSnapshot: none shows a running xid as finished.

@@ -67,9 +67,10 @@ func (w *world) checkOrder(t *truth) {
 		o.addSnapshots(try)
 		o.addLockRule(try, tries)
 		o.addMissingParents(try)
+		o.addSerial(try)
 		o.checkOwnWrites(try)
 	}
-	checks := []check{snapshots, realTime, lockRule}
+	checks := []check{snapshots, realTime, lockRule, serial}
 	for i, c := range checks {
 		if cycle := o.cycle(checks[:i+1]); cycle != "" {
 			w.broke(c, "no order explains this: %s", cycle)
@@ -215,6 +216,18 @@ func (o *order) addRepeatable(t *try) {
 					o.commits[write.by].before(snapshot, snapshots)
 				}
 			}
+		}
+	}
+}
+
+// addSerial requires that t could have run all at once, at its commit.
+func (o *order) addSerial(t *try) {
+	if !t.serializable || o.commits[t] == nil {
+		return
+	}
+	for _, r := range t.results {
+		for _, part := range r.flat() {
+			o.observe(o.commits[t], part, o.searched(part), serial)
 		}
 	}
 }

@@ -32,7 +32,7 @@ type session struct {
 
 // transact runs a transaction, with its silent retries, and returns what the client is told.
 func (s *session) transact(txn *transaction) error {
-	begun := attempt.Options{ID: txn.id, Level: txn.level, PrefersReadCommitted: txn.prefersCommitted, Role: "app", LockTimeout: txn.lockTimeout}
+	begun := attempt.Options{ID: txn.id, Level: txn.level, Serializable: txn.serializable, PrefersReadCommitted: txn.prefersCommitted, Role: "app", LockTimeout: txn.lockTimeout}
 	s.exposed, s.canceled, s.answers = false, false, map[*attempt.Call][]*result{}
 	s.replayFrom = 0
 	s.core.Begin(&begun)

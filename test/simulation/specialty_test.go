@@ -8,6 +8,11 @@ import (
 
 // specialties narrow a shape to a corner that its independent choices reach only once in ten thousand schedules.
 var specialties = []func(*shape){
+	// Transactions write what others have read.
+	func(s *shape) {
+		s.only(readThenWrite, readThenWrite, skew, audit)
+		s.levels, s.serializable = []attempt.Level{attempt.RepeatableRead}, 1
+	},
 	// Commits land out of order beneath a function.
 	func(s *shape) { s.only(stocktaking) },
 	// A statement waits for a lock whose holder's commit it holds back.
@@ -56,4 +61,9 @@ func renovation(w *world) []statement {
 		return w.alteration(tickets)
 	}
 	return []statement{w.do(insert, w.newRow(accounts, w.key())), w.do(read, wholeTable(tickets)), w.do(update, wholeTable(accounts))}
+}
+
+// skew decides on two writes by a row that it does not lock.
+func skew(w *world) []statement {
+	return []statement{w.do(read, account(w.key())), w.do(update, account(w.key())), w.do(insert, w.newRow(tickets, w.key()))}
 }

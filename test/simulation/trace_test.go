@@ -27,7 +27,8 @@ func (t trip) String() string {
 }
 
 func (s script) String() string {
-	return fmt.Sprintf("%s %v rollback=%v", [...]string{"REPEATABLE READ", "READ COMMITTED", "autocommit"}[s.level], s.trips, s.rollsBack)
+	level := [...]string{"REPEATABLE READ", "READ COMMITTED", "autocommit"}[s.level]
+	return fmt.Sprintf("%s serializable=%v %v rollback=%v", level, s.serializable, s.trips, s.rollsBack)
 }
 
 func (b *branch) String() string {
@@ -51,8 +52,8 @@ func (b *branch) logEvent(e *core.Event) {
 			texts = append(texts, r.Statements[i].SQL)
 		}
 		b.logf("%s on shard %d: request %q %s at=%v floor=%v seen=%d turns=%d flags=%#x clock=%v, then %s", name(r.Attempt), b.shard, texts,
-			[...]string{"latest", "given", "late", "exact", "movable", "bare"}[r.View.Mode], r.View.At, r.View.Floor, len(r.View.Seen),
-			len(r.Turns), r.Flags, r.Clock, [...]string{"keep", "release", "settle", "prepare", "commit"}[r.Then])
+			[...]string{"latest", "given", "late", "exact", "movable", "bare", "certify"}[r.View.Mode], r.View.At, r.View.Floor, len(r.View.Seen),
+			len(r.Turns), r.Flags, r.Clock, [...]string{"keep", "release", "settle", "propose", "prepare", "commit"}[r.Then])
 	case core.Decided:
 		b.logf("%s: decision %+v", b, e.Decision)
 	case core.Probed:

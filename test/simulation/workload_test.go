@@ -26,6 +26,8 @@ type shape struct {
 	lapses float64
 	// beatless is the chance that a Request asks for its own round, as it does while the oracle is late.
 	beatless float64
+	// serializable is the chance that a transaction is, unless it is at READ COMMITTED.
+	serializable float64
 	// calm has no faults, no long delays and backends to spare.
 	calm      bool
 	levels    []attempt.Level
@@ -41,7 +43,7 @@ func (w *world) chooseShape() shape {
 		epoch: oneOf(w, 0, ms, 4*ms), gap: oneOf(w, 0, 0, 0, ms), outage: oneOf(w, 100*ms, 100*ms, 2*time.Second, 12*time.Second),
 		jitter: oneOf(w, 0.02, 0.1, 0.2), streaming: oneOf(w, 0, 0.02, 0.3), late: oneOf(w, 0, 0.5, 1),
 		meddling: oneOf(w, 0, 0.05, 0.2), faultRate: oneOf(w, 0.001, 0.004), lapses: oneOf(w, 0.05, 0.05, 0.4),
-		beatless: oneOf(w, 0, 0, 0, 0.3, 1), unseeing: oneOf(w, 0, 0.5, 1),
+		beatless: oneOf(w, 0, 0, 0, 0.3, 1), unseeing: oneOf(w, 0, 0.5, 1), serializable: oneOf(w, 0, 0, 0, 0.5),
 	}
 	s.clients, s.transactions = 2+w.IntN(5), 2+w.IntN(5)
 	if w.chance(0.2) {
@@ -66,6 +68,7 @@ func (w *world) chooseShape() shape {
 type script struct {
 	level            attempt.Level
 	prefersCommitted bool
+	serializable     bool
 	lockTimeout      time.Duration
 	trips            []trip
 	rollsBack        bool
@@ -290,11 +293,13 @@ func anything(w *world) (list []statement) {
 func anyScript(w *world) script {
 	statements := oneOf(w, w.shape.workloads...)(w)
 	s := script{level: oneOf(w, w.shape.levels...), rollsBack: w.chance(0.05)}
+	s.serializable = s.level == attempt.RepeatableRead && w.chance(w.shape.serializable)
 	if w.chance(0.05) {
 		s.lockTimeout = w.upTo(5*time.Millisecond) + 1
 	}
 	if one := oneOf(w, statements...); w.chance(0.15) && !one[0].utility() {
-		return script{level: attempt.Autocommit, prefersCommitted: w.chance(0.5), trips: []trip{{batches: w.inSteps(one), commits: true}}}
+		trips := []trip{{batches: w.inSteps(one), commits: true}}
+		return script{level: attempt.Autocommit, serializable: s.serializable, prefersCommitted: !s.serializable && w.chance(0.5), trips: trips}
 	}
 	together, guards := oneOf(w, 0, 0.5, 1), w.chance(0.15)
 	for i, parts := range statements {

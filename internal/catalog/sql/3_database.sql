@@ -12,8 +12,6 @@ $$;
 
 CREATE FUNCTION sluice.collect_database() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_database SET datdba = 'postgres'::regrole WHERE datname = current_database();
-  SELECT sluice.refuse('isolation level SERIALIZABLE is not supported', 'Use REPEATABLE READ or READ COMMITTED.')
-    FROM sluice.role_settings, unnest(settings) AS setting WHERE role = 0 AND lower(setting) = 'default_transaction_isolation=serializable';
 $$;
 
 CREATE FUNCTION sluice.label_database() RETURNS void LANGUAGE plpgsql AS $$

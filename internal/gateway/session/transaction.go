@@ -14,7 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-const repeatableRead = "repeatable read"
+const repeatableRead, serializable = "repeatable read", "serializable"
 
 var errFailedBlock = sqlerr.New("25P02", "current transaction is aborted, commands ignored until end of transaction block")
 
@@ -77,7 +77,7 @@ func (s *session) open() {
 
 // level returns the isolation that the client asked for.
 func (s *session) level() txn.Level {
-	if s.tx.isolation == repeatableRead {
+	if s.tx.isolation == repeatableRead || s.tx.isolation == serializable {
 		return txn.RepeatableRead
 	}
 	return txn.ReadCommitted
@@ -103,7 +103,7 @@ func (s *session) join(level txn.Level) {
 	}
 	if !s.txn.Started() {
 		s.begun.Level, s.begun.ReadOnly = level, readOnly
-		s.txn.SetMode(level, readOnly)
+		s.txn.SetMode(level, s.tx.isolation == serializable, readOnly)
 	}
 	s.begun.Settings, s.begun.RetryTimeout, s.begun.LockTimeout = backend, v.RetryTimeout, v.LockTimeout
 	s.begun.Role = s.user

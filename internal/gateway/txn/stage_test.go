@@ -193,7 +193,7 @@ func describe(r *shardwire.Request) string {
 	for _, s := range r.Statements {
 		words = append(words, "["+s.SQL+"]")
 	}
-	return strings.Join(append(words, []string{"keep", "release", "settle", "prepare", "commit"}[r.Then]), " ")
+	return strings.Join(append(words, []string{"keep", "release", "settle", "propose", "prepare", "commit"}[r.Then]), " ")
 }
 
 // rowsOf answers each statement with one row that holds its text.

@@ -155,9 +155,9 @@ func (t *Txn) ReadsCommitted() bool {
 }
 
 // SetMode changes the level and read-only mode. It does nothing once Started.
-func (t *Txn) SetMode(level Level, readOnly bool) {
+func (t *Txn) SetMode(level Level, serializable, readOnly bool) {
 	if !t.Started() {
-		t.options.Level, t.options.ReadOnly = level, readOnly
+		t.options.Level, t.options.Serializable, t.options.ReadOnly = level, serializable, readOnly
 	}
 }
 

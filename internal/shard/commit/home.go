@@ -9,13 +9,20 @@ import (
 // Decide enters the home's own commit and gives it its timestamp.
 // The caller has observed every participant's vote.
 func (l *Ledger) Decide(w Work) (*Entry, error) {
-	if w.Attempt.Issued < l.watermark {
-		return nil, ErrExpired
-	}
-	if last, ok := l.abandoned[w.Attempt.Key]; ok && w.Attempt.N <= last.N {
-		return nil, ErrAbandoned
+	if err := l.mayDecide(w.Attempt); err != nil {
+		return nil, err
 	}
 	return l.enter(&Entry{Work: w, State: Decided, At: l.advance()}), nil
+}
+
+func (l *Ledger) mayDecide(a txid.Attempt) error {
+	if a.Issued < l.watermark {
+		return ErrExpired
+	}
+	if last, ok := l.abandoned[a.Key]; ok && a.N <= last.N {
+		return ErrAbandoned
+	}
+	return nil
 }
 
 // Inquiry is the first half of the home's answer to a Resolve.
@@ -43,6 +50,10 @@ func (l *Ledger) Ask(q shardwire.Resolve, term uint64) Inquiry {
 	for _, e := range l.pending {
 		if e.Participant || e.Attempt.Key != q.Attempt.Key || e.Attempt.N != q.Attempt.N {
 			continue
+		}
+		if e.State == Proposed {
+			l.Push(e)
+			break
 		}
 		// A Landing entry may have been seen already, so it is too late to say "undecided".
 		if q.Force || e.State == Landing {

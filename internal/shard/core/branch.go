@@ -106,6 +106,8 @@ type Branch struct {
 	// entry is set from when the branch votes or decides. Entered is that time.
 	entry   *commit.Entry
 	entered time.Duration
+	// intent is the entry of a home between Propose and its decision.
+	intent *commit.Entry
 	// gid is set while PostgreSQL has the branch prepared.
 	gid     *commit.GID
 	asking  asking
@@ -354,6 +356,7 @@ func (c *Core) end(b *Branch) {
 	c.unpark(b)
 	c.unseal(b)
 	c.forgetWriter(b)
+	c.withdraw(b)
 	if key := b.txn.work.Attempt.Key; c.keepers[key] == b {
 		delete(c.keepers, key)
 	}

@@ -59,6 +59,10 @@ func (c *Core) awaitDecision(b *Branch) bool {
 
 // ask asks b's home, unless a question is under way. With force, the home aborts an attempt that is not yet committing.
 func (c *Core) ask(b *Branch, force bool) {
+	if b.intent != nil {
+		c.push(b)
+		return
+	}
 	if b.asking.underWay || c.now < b.asking.notBefore {
 		return
 	}

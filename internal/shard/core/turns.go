@@ -96,7 +96,7 @@ func (c *Core) takeTurns(b *Branch) bool {
 	if r.Flags.Has(shardwire.Reserves) && r.View.Seen != nil {
 		return c.beginReservation(b)
 	}
-	if len(r.Statements) == 0 && r.View.At.Less(r.View.Floor) && len(r.View.Seen) > 0 {
+	if len(r.Statements) == 0 && r.Then != shardwire.Commit && r.View.At.Less(r.View.Floor) && len(r.View.Seen) > 0 {
 		return c.beginCheck(b)
 	}
 	return c.beginRun(b)

@@ -63,11 +63,8 @@ func Boolean(name, value string) (string, error) {
 // Isolation checks the name of an isolation level and returns it in lower case.
 func Isolation(name, value string) (string, error) {
 	switch v := strings.ToLower(value); v {
-	case "repeatable read", "read committed", "read uncommitted":
+	case "serializable", "repeatable read", "read committed", "read uncommitted":
 		return v, nil
-	case "serializable":
-		return "", sqlerr.Unsupported("Use REPEATABLE READ, and lock the rows that a decision rests on with SELECT ... FOR UPDATE.",
-			"isolation level SERIALIZABLE is not supported")
 	}
 	return "", invalid(name, value)
 }

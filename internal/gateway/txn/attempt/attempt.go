@@ -84,6 +84,8 @@ type Options struct {
 	// FirstAttempt is the number of its first attempt. It must exceed those of earlier transactions with the same ID.
 	FirstAttempt uint32
 	Level        Level
+	// Serializable has what the transaction reads checked at its commit. It goes with RepeatableRead or Autocommit.
+	Serializable bool
 	// PrefersReadCommitted makes an Autocommit write across shards wait for its rows and go on, in place of a retry.
 	PrefersReadCommitted bool
 	ReadOnly             bool

@@ -252,6 +252,9 @@ func (a *Attempt) open(r *Run) {
 func (a *Attempt) autocommitLevel(b *Batch) Level {
 	sees := slices.ContainsFunc(b.Statements, func(s Statement) bool { return !s.Blind() })
 	writes := b.Changes() || slices.ContainsFunc(b.Later, func(s Statement) bool { return s.Changes() })
+	if a.needsSerialSnapshot(b) {
+		return RepeatableRead
+	}
 	if !b.More && (len(b.Statements) == 1 || !sees) || writes && a.options.PrefersReadCommitted {
 		return ReadCommitted
 	}

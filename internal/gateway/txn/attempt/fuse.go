@@ -23,7 +23,7 @@ func (a *Attempt) fuse(r *Run) bool {
 }
 
 func (a *Attempt) mayFuse(r *Run) bool {
-	if !r.endsWithCommit() || a.lost != nil || a.guarded() {
+	if !r.endsWithCommit() || a.lost != nil || a.guarded() || a.mayHaveToCertify(&r.wave) {
 		return false
 	}
 	if !a.decidesAlone(r.wave.calls) && !a.preparesAtOnce(r) {

@@ -98,7 +98,7 @@ func describe(r *shardwire.Request) string {
 	add(r.Turns != nil, "turns%v", r.Turns)
 	add(holds, "hold")
 	add(r.Flags.Has(shardwire.Confirm), "confirm")
-	add(r.Statements != nil && !holds, "%s", []string{"latest", "given", "late", "exact", "movable", "bare"}[r.View.Mode])
+	add(r.Statements != nil && !holds, "%s", []string{"latest", "given", "late", "exact", "movable", "bare", "certify"}[r.View.Mode])
 	add(!r.View.At.IsZero(), "at=%d", r.View.At.Tick)
 	add(!r.View.Floor.IsZero(), "floor=%d", r.View.Floor.Tick)
 	add(r.View.Seen != nil, "seen=%d", len(r.View.Seen))
@@ -107,7 +107,7 @@ func describe(r *shardwire.Request) string {
 	for _, s := range r.Statements {
 		add(!holds, "[%s]", s.SQL)
 	}
-	add(r.Then != shardwire.Keep, "%s", []string{"", "release", "settle", "prepare", "commit"}[r.Then])
+	add(r.Then != shardwire.Keep, "%s", []string{"", "release", "settle", "propose", "prepare", "commit"}[r.Then])
 	add(words == nil, "empty")
 	return strings.Join(words, " ")
 }

@@ -263,7 +263,9 @@ func (a *Attempt) finish(c *Call, done *shardwire.Done) {
 	if c.request.Then >= shardwire.Settle {
 		a.voted(c, done)
 	}
-	switch {
+	switch r := &c.request; {
+	case r.View.Mode == shardwire.Certify && r.Then == shardwire.Release && c.Err == nil:
+		a.certified()
 	case c.Run == nil:
 		if c.Err != nil && slices.Contains(a.awaited, c) && a.stage != quiescing {
 			a.stop(c.Err)

@@ -91,6 +91,16 @@ func (v *view) note(c *Call, missed bool) {
 	}
 }
 
+// shards returns those on which anything was seen.
+func (v *view) shards() (shards []int) {
+	for _, s := range v.seen {
+		if !slices.Contains(shards, s.shard) {
+			shards = append(shards, s.shard)
+		}
+	}
+	return shards
+}
+
 func (v *view) seenOn(shard int) (seen []shardwire.Access) {
 	for _, s := range v.seen {
 		if s.shard == shard {
@@ -344,8 +354,13 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 		v.at = timestamp.Max(v.at, done.At)
 		v.stale = true
 	}
-	if w := &c.Run.wave; done.Failure != shardwire.StaleSchema && (!w.last || len(w.calls) > 1 || !c.Run.Alone || v.at.Less(v.unlocked)) {
+	w := &c.Run.wave
+	mayMove := !w.last || len(w.calls) > 1 || !c.Run.Alone || v.at.Less(v.unlocked)
+	if done.Failure != shardwire.StaleSchema && (mayMove || a.options.Serializable) {
 		v.note(c, done.Missed)
+	}
+	if done.Failure == shardwire.Failed && a.options.Serializable {
+		a.noteRejected(c)
 	}
 }
 
@@ -371,25 +386,25 @@ func (a *Attempt) checkSeen(target timestamp.Timestamp) error {
 	if len(a.savepoints.open) == 0 && slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.failure != nil }) {
 		return conflict("a row has changed, and a later statement has failed")
 	}
-	for _, s := range a.streams {
-		if s.busy() && s.call.Run != nil {
-			v.note(s.call, true)
-		}
-	}
+	a.noteRunning()
 	if err := a.confirmLocks(target); err != nil {
 		return err
 	}
-	var checked []int
-	for _, s := range v.seen {
-		if slices.Contains(checked, s.shard) {
-			continue
-		}
-		checked = append(checked, s.shard)
-		if err := a.check(s.shard, v.seenOn(s.shard), v.at, target); err != nil {
+	for _, shard := range v.shards() {
+		if err := a.check(shard, v.seenOn(shard), v.at, target); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteRunning adds to the view what the calls that have not ended may have seen.
+func (a *Attempt) noteRunning() {
+	for _, s := range a.streams {
+		if s.busy() && s.call.Run != nil {
+			a.view.note(s.call, true)
+		}
+	}
 }
 
 // check has a shard confirm that what was seen at one timestamp is the same at a later one.

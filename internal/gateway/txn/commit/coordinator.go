@@ -40,6 +40,8 @@ const (
 	HangUp
 	// Resolve asks the home with Force. Report the answer, or the lack of one, with Resolved.
 	Resolve
+	// Certify has the attempt's reads outside the home checked up to Clock. Report success with Certified, and failure with Interrupt.
+	Certify
 )
 
 // Action is one thing for the caller to do.
@@ -56,6 +58,7 @@ type phase byte
 const (
 	settling phase = iota
 	preparing
+	certifying
 	committing
 	resolving
 	ended
@@ -77,14 +80,31 @@ type Coordinator struct {
 	clock    timestamp.Timestamp
 	ticked   bool
 	outcome  Outcome
-	few      [8]state
+	// certifications counts those that may still be begun.
+	certifications int
+	few            [8]state
 }
 
-// Start begins the commit of that many branches. unsettled says that one reported Unsettled.
-func (c *Coordinator) Start(branches int, unsettled bool) []Action {
+// maxCertifications is how many timestamps a commit tries, if readers keep passing them.
+const maxCertifications = 5
+
+// Work describes the attempt to be committed.
+type Work struct {
+	Branches int
+	// Unsettled says that one has reported Unsettled.
+	Unsettled bool
+	// Certifies says that it is SERIALIZABLE, and has read other shards than the home.
+	Certifies bool
+}
+
+// Start begins a commit.
+func (c *Coordinator) Start(w Work) []Action {
 	*c = Coordinator{}
-	c.branches = append(c.few[:0], make([]state, branches)...)
-	if unsettled && branches > 1 {
+	c.branches = append(c.few[:0], make([]state, w.Branches)...)
+	if w.Certifies {
+		c.certifications = maxCertifications
+	}
+	if w.Unsettled && w.Branches > 1 {
 		return c.ask(Home, shardwire.Settle)
 	}
 	return c.advance()
@@ -108,6 +128,8 @@ func (c *Coordinator) Answered(branch int, failure shardwire.Failure, at timesta
 	case c.phase == committing && failure == shardwire.Unknown:
 		c.branches[Home], c.phase = gone, resolving
 		return []Action{{Verb: HangUp}, {Verb: Resolve}}
+	case c.phase == committing && failure == shardwire.Behind && c.certifications > 0:
+		c.phase, c.branches[Home], c.clock = preparing, open, timestamp.Max(c.clock, at)
 	case c.phase == committing:
 		return c.decide(shardwire.Decision{Committed: failure == shardwire.None, At: at})
 	case failure != shardwire.None:
@@ -115,10 +137,25 @@ func (c *Coordinator) Answered(branch int, failure shardwire.Failure, at timesta
 		return c.Interrupt()
 	case c.phase == settling:
 		c.branches[branch] = open
+	case branch == Home:
+		c.branches[Home], c.clock = open, timestamp.Max(c.clock, at)
 	default:
 		c.branches[branch], c.clock = prepared, timestamp.Max(c.clock, at)
 	}
 	return c.advance()
+}
+
+// Certified reports that all the checks of Certify have passed.
+func (c *Coordinator) Certified() []Action {
+	if c.phase != certifying {
+		return nil
+	}
+	return c.commit()
+}
+
+func (c *Coordinator) commit() []Action {
+	c.phase, c.branches[Home] = committing, asked
+	return []Action{{Verb: Request, Then: shardwire.Commit, Clock: c.clock}}
 }
 
 // Resolved reports the home's answer to Resolve, Undecided if there was none.
@@ -150,12 +187,20 @@ func (c *Coordinator) advance() []Action {
 		}
 	}
 	switch {
+	case c.phase == settling && c.certifications > 0:
+		c.phase = preparing
+		actions := c.ask(Home, shardwire.Prepare)
+		actions[Home].Then = shardwire.Propose
+		return actions
 	case c.phase == settling && len(c.branches) > 1:
 		c.phase = preparing
 		return c.ask(Home+1, shardwire.Prepare)
+	case c.phase == preparing && c.ticked && c.certifications > 0:
+		c.phase = certifying
+		c.certifications--
+		return []Action{{Verb: Certify, Clock: c.clock}}
 	case c.phase <= preparing && c.ticked:
-		c.phase, c.branches[Home] = committing, asked
-		return []Action{{Verb: Request, Then: shardwire.Commit, Clock: c.clock}}
+		return c.commit()
 	}
 	return nil
 }
@@ -178,7 +223,7 @@ func (c *Coordinator) decide(d shardwire.Decision) []Action {
 func (c *Coordinator) end(outcome Outcome, d *shardwire.Decision) []Action {
 	actions := make([]Action, 0, len(c.branches))
 	for i, s := range c.branches {
-		if d != nil && (s == prepared || s == asked && c.phase == preparing) {
+		if d != nil && i != Home && (s == prepared || s == asked && c.phase == preparing) {
 			actions = append(actions, Action{Verb: Decide, Branch: i, Decision: *d})
 		} else if s != gone {
 			actions = append(actions, Action{Verb: HangUp, Branch: i})

@@ -21,8 +21,11 @@ type world struct {
 	tick      timestamp.Timestamp
 	told      bool // the home has been sent Commit
 	resolving bool
-	fate      shardwire.Fate // the home's
-	at        timestamp.Timestamp
+	certifies bool
+	// checking is the timestamp of the checks that run, and certified that of the last which passed.
+	checking, certified timestamp.Timestamp
+	fate                shardwire.Fate // the home's
+	at                  timestamp.Timestamp
 }
 
 func (w *world) do(actions []Action) {
@@ -33,6 +36,8 @@ func (w *world) do(actions []Action) {
 		switch a.Verb {
 		case Request:
 			w.request(a)
+		case Certify:
+			w.checking = a.Clock
 		case Resolve:
 			w.resolving = true
 		case Decide:
@@ -62,6 +67,9 @@ func (w *world) request(a Action) {
 	if w.told || a.Branch != Home || len(w.proposals) < w.branches-1 || w.tick.IsZero() || a.Clock.Less(w.tick) {
 		w.t.Fatalf("%+v came too soon or again", a)
 	}
+	if w.certifies && (a.Clock != w.certified || len(w.proposals) < w.branches) {
+		w.t.Fatalf("%+v was not certified", a)
+	}
 	for _, p := range w.proposals {
 		if a.Clock.Less(p) {
 			w.t.Fatalf("clock %v is below the proposal %v", a.Clock, p)
@@ -76,6 +84,9 @@ func (w *world) answer(c *Coordinator, branch int) {
 	failures := []shardwire.Failure{shardwire.None, shardwire.None, shardwire.None, shardwire.None, shardwire.Unknown, shardwire.Failed}
 	failure, at := rapid.SampledFrom(failures).Draw(w.t, "failure"), w.anyTime()
 	switch {
+	case then == shardwire.Commit && w.certifies && rapid.Bool().Draw(w.t, "passed"):
+		failure, at = shardwire.Behind, w.at
+		w.told, w.proposals[Home] = false, at
 	case then == shardwire.Commit:
 		w.fate, at = shardwire.Aborted, w.at
 		if failure == shardwire.None || failure == shardwire.Unknown && rapid.Bool().Draw(w.t, "committed") {
@@ -109,10 +120,11 @@ func TestCommitIsAtomicInAnyOrder(t *testing.T) {
 func simulate(t *rapid.T) Outcome {
 	w := &world{
 		t: t, branches: rapid.IntRange(1, 4).Draw(t, "branches"), unsettled: rapid.Bool().Draw(t, "unsettled"),
-		running: map[int]shardwire.Then{}, settled: map[int]bool{}, ended: map[int]bool{}, proposals: map[int]timestamp.Timestamp{},
+		certifies: rapid.Bool().Draw(t, "certifies"),
+		running:   map[int]shardwire.Then{}, settled: map[int]bool{}, ended: map[int]bool{}, proposals: map[int]timestamp.Timestamp{},
 	}
 	c := new(Coordinator)
-	actions := c.Start(w.branches, w.unsettled)
+	actions := c.Start(Work{Branches: w.branches, Unsettled: w.unsettled, Certifies: w.certifies})
 	for w.do(actions); c.Outcome() == Pending; {
 		var events []func()
 		for branch := range w.branches {
@@ -122,6 +134,9 @@ func simulate(t *rapid.T) Outcome {
 		}
 		if w.tick.IsZero() {
 			events = append(events, func() { w.tick = w.anyTime(); w.do(c.Ticked(w.tick)) })
+		}
+		if !w.checking.IsZero() {
+			events = append(events, func() { w.certified, w.checking = w.checking, timestamp.Timestamp{}; w.do(c.Certified()) })
 		}
 		if w.resolving {
 			events = append(events,

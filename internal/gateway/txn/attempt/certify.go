@@ -1,0 +1,71 @@
+package attempt
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
+)
+
+// This is all that SERIALIZABLE adds to REPEATABLE READ. See "Certifying" in package shardwire.
+
+// certifies reports whether the commit depends on what the attempt has seen. One that writes nothing is in order at its snapshot.
+func (a *Attempt) certifies() bool {
+	return a.options.Serializable && len(a.view.seen) > 0 && (a.wroteRows || a.flags.Has(shardwire.ChangesSchema))
+}
+
+// certifiesBeside reports whether it also depends on another shard than the home.
+func (a *Attempt) certifiesBeside(home *Stream) bool {
+	return a.certifies() && slices.ContainsFunc(a.view.seen, func(s sighting) bool { return s.shard != home.Shard })
+}
+
+// mayHaveToCertify reports whether the commit must wait for a wave, to learn what that has seen.
+func (a *Attempt) mayHaveToCertify(w *wave) bool {
+	return a.options.Serializable && (w.sight == shared || len(a.view.seen) > 0)
+}
+
+// needsSerialSnapshot reports whether a transaction of one statement could otherwise rest on rows that it does not lock, or see several states.
+func (a *Attempt) needsSerialSnapshot(b *Batch) bool {
+	return a.options.Serializable && slices.ContainsFunc(b.Statements, func(s Statement) bool {
+		return b.Followed || !s.exempt() && (s.Changes() || s.Rereads())
+	})
+}
+
+// noteRejected counts the error of a write as a read, since a savepoint lets the client act on it.
+func (a *Attempt) noteRejected(c *Call) {
+	for i := range c.request.Statements {
+		if s := &c.request.Statements[i]; s.Changes() {
+			access := s.Access
+			access.Reads = access.Reads.With(access.Writes).With(access.Refers)
+			a.view.see(c.shard, access)
+		}
+	}
+}
+
+func (a *Attempt) certification(shard int, at timestamp.Timestamp) shardwire.View {
+	return shardwire.View{Mode: shardwire.Certify, At: a.view.at, Floor: at, Seen: a.view.seenOn(shard)}
+}
+
+// certify carries out commit.Certify.
+func (a *Attempt) certify(at timestamp.Timestamp) {
+	m := &a.commit
+	shards := slices.DeleteFunc(a.view.shards(), func(shard int) bool { return shard == m.members[commit.Home].Shard })
+	m.uncertified = len(shards)
+	for i := 0; i < len(shards) && m.pending(); i++ {
+		s, err := a.openStream(shards[i], false, false)
+		if err != nil {
+			a.recallCommit(err)
+			return
+		}
+		a.errand(s, shardwire.Request{View: a.certification(s.Shard, at), Then: shardwire.Release})
+	}
+}
+
+// certified follows one of those checks that has passed. One that fails stops the commit, as any errand does.
+func (a *Attempt) certified() {
+	m := &a.commit
+	if m.uncertified--; m.uncertified == 0 {
+		a.do(m.coordinator.Certified())
+	}
+}
