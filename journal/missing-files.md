@@ -28,9 +28,16 @@ Answers and WAL wait until each notice is explained.
 
 A rename counts as a removal, and so does a change of mode or owner that shuts PostgreSQL out. If the queue overflows, a checkup looks for all files. A standby is only marked as damaged, and condemned if it is promoted all the same. So is a new primary whose first checkup misses a file.
 
+## When nothing watches
+
+The notices die with the node. So a former primary that misses a file at its first checkup is condemned as a primary would be. Until that checkup has passed, nobody may fetch its last WAL, and it sends none if it is promoted. A checkup counts a file that is closed to PostgreSQL as missing.
+
+A member that gets no `inotify` instance once ran on with a warning. It now starts no PostgreSQL. Comparing the directories would have kept it running, but misses a change of mode, and a file that goes and comes back. Asking for the instance only at a promotion would need a third as many, but would fail in a failover, and not at a start.
+
 ## What is left
 
 - The kernel queues the notice a few instructions after the name has gone. The remover would have to be paused just there for a whole statement.
 - An `open` that the disk fails, with no removal. The node looks at the clients' files every second, which keeps their names in the kernel's cache.
-- A node that dies between the removal and its verdict keeps its WAL, as after any crash.
-- Temporary tables' files are not watched.
+- A node dies between the removal and its verdict, the file is back when it restarts, and its WAL is needed or wins. Replay brings back a file that is younger than the last checkpoint, and a loss of power may take such a file with no fault of the disk. Condemning for that would turn each loss of power into a lost disk.
+- The files of temporary tables and sorts. PostgreSQL removes them with no record, they are in no catalog that another session sees, and a notice does not say who removed. By the time of a verdict their transaction may have ended, and then its own removal looks the same. A marker file that only PostgreSQL would remove with them has that race too.
+- Shards of one have no better copy, so they serve what they can. `--no-page-guard` asks for PostgreSQL's own behaviour.

@@ -6,6 +6,6 @@
 
 **Cause.** PostgreSQL fails in `open`, which the guard does not stop. An error that is caught reaches neither the node nor the log.
 
-**Fix.** No answer and no WAL leaves until [each removal is explained](../missing-files.md).
+**Fix.** No answer and no WAL leaves until [each removal is explained](../missing-files.md). That entry has the cases that remain.
 
 **Tests.** `test/damage/missing_test.go`.

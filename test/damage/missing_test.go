@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -123,5 +124,34 @@ func TestFilesThatPostgresRemovesAreNotMissed(t *testing.T) {
 				t.Errorf("%s has missed a file:\n%s", n.Name, s.log())
 			}
 		}
+	}
+}
+
+// The handler's commit is then in the longest log, and nothing has noted why it must not leave.
+func TestNodeThatDiesBeforeItMissesAFile(t *testing.T) {
+	for name, lose := range map[string]func(string) error{"removed": os.Remove, "closed": func(file string) error { return os.Chmod(file, 0) }} {
+		t.Run(name, func(t *testing.T) {
+			c := testcluster.Start(t, oneShard)
+			s := newScene(t, c)
+			file := s.unopened(2000)
+			s.directly().Run("CHECKPOINT") // or replay would meet the file
+			// Reads and lengths wait for a paused node, so the handler must need neither.
+			direct := s.directly()
+			direct.Run(`CREATE FUNCTION pg_temp.store(relation text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+				PERFORM currtid2(relation, '(9,1)'); EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (-length(relation)); END$$`)
+			direct.Run("BEGIN; LOCK things; SELECT pg_relation_size('things'); COMMIT")
+			for range 2 {
+				direct.Run("SELECT pg_temp.store('answers')")
+			}
+			s.must(c.Signal(s.victim.Name, syscall.SIGSTOP))
+			s.must(lose(file))
+			direct.Run("SELECT pg_temp.store('things')")
+			s.must(c.Kill("shard-0-a", "shard-0-b", "shard-0-c"))
+			for _, member := range []string{"shard-0-a", "shard-0-b", "shard-0-c"} {
+				s.must(c.Start(member))
+			}
+			s.Want("0", "SELECT count(*) FROM answers WHERE n = -length('things')")
+			s.Want("2000", "SELECT count(*) FROM things")
+		})
 	}
 }

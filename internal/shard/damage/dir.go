@@ -44,9 +44,15 @@ func (d Dir) WithDescriptor(use func(fd int) error) (err error) {
 
 func (d Dir) stat(name string) (stat unix.Statx_t, err error) {
 	err = d.WithDescriptor(func(fd int) error {
-		return unix.Statx(fd, d.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME, &stat)
+		return unix.Statx(fd, d.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_SIZE|unix.STATX_CTIME|unix.STATX_MODE|unix.STATX_UID, &stat)
 	})
 	return stat, err
+}
+
+// isClosed reports whether a file's mode or owner shuts out the owner of the data directory.
+func isClosed(file, data unix.Statx_t) bool {
+	const readAndWrite = 0o600
+	return file.Mode&readAndWrite != readAndWrite || file.Uid != data.Uid
 }
 
 // exists errs on the side of yes.

@@ -30,10 +30,15 @@ type listedFile struct {
 	birth   unix.StatxTimestamp
 	size    uint64
 	changed unix.StatxTimestamp
+	closed  bool
 }
 
 func (d Dir) takeInventory(settled uint32) (Inventory, error) {
 	taken := Inventory{files: map[string]listedFile{}, settled: settled, known: map[string]bool{}}
+	data, err := d.stat(".")
+	if err != nil {
+		return Inventory{}, err
+	}
 	for _, top := range []string{"base", "global"} {
 		err := fs.WalkDir(d.Root.FS(), d.path(top), func(name string, _ fs.DirEntry, err error) error {
 			var file unix.Statx_t
@@ -41,7 +46,7 @@ func (d Dir) takeInventory(settled uint32) (Inventory, error) {
 				file, err = d.stat(name)
 			}
 			if err == nil {
-				taken.files[name] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime}
+				taken.files[name] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime, isClosed(file, data)}
 			}
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil
@@ -130,9 +135,11 @@ func (d Dir) FindLosses(ctx context.Context, conn *pgconn.PgConn, before Invento
 		name := string(row[2])
 		xmax, _ := strconv.ParseUint(string(row[3]), 10, 64)
 		next := uint32(xmax)
-		_, exists := now.files[name]
+		file, exists := now.files[name]
 		now.known[name] = exists || before.known[name]
-		if !exists && (before.known[name] || now.covers(row[0], next)) {
+		if file.closed {
+			lost.Missing = name + ": Permission denied"
+		} else if !exists && (before.known[name] || now.covers(row[0], next)) {
 			lost.Missing = name
 		} else if before.known[name] || before.covers(row[0], next) && before.covers(row[1], next) {
 			lost.Hollow = cmp.Or(lost.Hollow, d.hollowSegment(name, before, now))

@@ -112,13 +112,7 @@ func (n *notices) take(fd int, name string, events uint32, visit func(string)) {
 
 // isOpenable leaves a file that has gone to its own notice.
 func (n *notices) isOpenable(name string) bool {
-	const readAndWrite = 0o600
-	file, err := n.dir.Root.Stat(n.dir.path(name))
-	if err != nil {
-		return true
-	}
-	data, err := n.dir.Root.Stat(n.dir.Name)
-	return err != nil || file.Mode()&readAndWrite == readAndWrite && ownerOf(file) == ownerOf(data)
+	file, fileErr := n.dir.stat(name)
+	data, dataErr := n.dir.stat(".")
+	return fileErr != nil || dataErr != nil || !isClosed(file, data)
 }
-
-func ownerOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Uid }

@@ -3,7 +3,7 @@ package damage
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -36,13 +36,12 @@ type removals struct {
 const removalPoll = 500 * time.Microsecond
 
 // watchRemovals takes a server that is about to start.
-func watchRemovals(tracker *Tracker) *removals {
+func watchRemovals(tracker *Tracker) (*removals, error) {
 	notices, err := openNotices(tracker.options.Dir)
 	if err != nil {
-		slog.Warn("cannot watch for removed files, so stored code may meet one before it is found; see fs.inotify.max_user_instances", "error", err)
-		return nil
+		return nil, fmt.Errorf("cannot watch for removed files; raise fs.inotify.max_user_instances and max_user_watches: %w", err)
 	}
-	return &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1)}
+	return &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1)}, nil
 }
 
 // close does not wait for the kernel, which takes milliseconds.
@@ -121,11 +120,13 @@ func (r *removals) wake() {
 	}
 }
 
-// lead takes a member that has just been promoted.
+// lead takes a member that has just been promoted. Its WAL waits for a checkup, if that is owed.
 func (r *removals) lead() {
 	if r != nil {
 		r.mu.Lock()
-		r.leads = true
+		if r.leads = true; r.tracker.OwesCheckup() {
+			r.suspect(anyName)
+		}
 		r.mu.Unlock()
 		r.wake()
 		r.report()

@@ -42,6 +42,8 @@ type Tracker struct {
 	// consistent says that no file is ahead of replay any more.
 	consistent atomic.Bool
 	busy       atomic.Bool
+	// complete says that a checkup has found all files.
+	complete atomic.Bool
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
 	replayed, passed atomic.Uint64
 	journal          journal
@@ -91,7 +93,9 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 		return nil, err
 	}
 	if options.WatchesFiles {
-		t.removals = watchRemovals(t)
+		if t.removals, err = watchRemovals(t); err != nil {
+			return nil, err
+		}
 	}
 	if options.Copied { // and so its control file does not say yet where replay begins
 		return t, t.removeSaved()
@@ -330,6 +334,12 @@ func (t *Tracker) Inspect(end, flushed wal.LSN) error {
 
 // KeepsFiles reports that no file which PostgreSQL needs has gone before the call.
 func (t *Tracker) KeepsFiles() bool { return t.removals == nil || t.removals.look() == nil }
+
+// FoundAllFiles takes a checkup's result.
+func (t *Tracker) FoundAllFiles() { t.complete.Store(true) }
+
+// OwesCheckup reports whether the log's end may have a handler's doing: a primary's node can die before it has judged a removal.
+func (t *Tracker) OwesCheckup() bool { return t.removals != nil && t.options.Led && !t.complete.Load() }
 
 // OpenAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
 func (t *Tracker) OpenAtCheckpoint(from, to wal.LSN) wal.Xids {

@@ -25,14 +25,20 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 	}
 	part := s.lostPart()
 	missing, err = p.check(ctx)
-	if leads := s.log.Load() != nil; missing != "" && leads && s.watchesFiles() { // it went while nothing watched
+	if missing != "" && s.watchesFiles() && s.hasOwnWAL() { // it went while nothing watched
 		return missing, s.condemn("it lacks " + missing)
+	}
+	if missing == "" && err == nil {
+		p.tracker.FoundAllFiles()
 	}
 	if missing = cmp.Or(part, missing); missing != "" {
 		p.log.noteDamage("it lacks " + missing)
 	}
 	return missing, err
 }
+
+// hasOwnWAL reports whether the log may end with records that this member has written and no other has.
+func (s *Server) hasOwnWAL() bool { return s.log.Load() != nil || s.exists(ledMark) }
 
 // FilesShrank looks at the sizes of the clients' files, and reports whether a CheckUp has one to judge.
 func (s *Server) FilesShrank() bool {
