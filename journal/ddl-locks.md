@@ -35,7 +35,7 @@ That did nothing for a `DO` block, which I had not expected. Its body counted as
 
 To a shard, DDL and `LOCK TABLE` wrote everything. In doubt they stopped the shard. And a statement across shards restarted whenever it met the old version on one shard and the new on another: 2 to 11% of them, beside a loop of DDL on another table.
 
-A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for the common kinds of statement on tables and for [most new functions](bugs/unrelated-ddl-restarts-statement.md#what-was-fixed), on tables without partitions or heirs, where no user's function can write and no new name can hide an old one.
+A shard cannot work the tables out from its own locks, since its OIDs are not shard 0's, and `GRANT` or `CREATE FUNCTION` change what statements do without locking any table. So the gateway declares them, from shard 0's new locks and the difference of the catalogs. It does so only for the common kinds of statement on tables and for [most new functions](bugs/unrelated-ddl-restarts-statement.md#what-was-fixed), on tables without heirs other than partitions, where no user's function can write and no new name can hide an old one.
 
 Declaring alone made the restarts more common, because statements no longer waited for the DDL's commit to land everywhere. So the parts of a statement now pass over versions that changed only other tables. Then none restarted, except on a table whose OID fell on the bit that also stood for unknown tables. Those now have their own. Two other ways were weighed:
 

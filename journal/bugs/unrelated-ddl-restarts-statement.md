@@ -4,7 +4,7 @@ Found by the SQL generator, which at first kept its sessions' DDL apart from the
 
 ## How it shows
 
-In a `READ COMMITTED` transaction that has had a result, a write across shards is under way when another session commits `CREATE DOMAIN` or the like. It gets 40001, where PostgreSQL goes on. With four sessions that each ran such DDL every 100 statements, one of 3,215 did.
+In a `READ COMMITTED` transaction that has had a result, a write across shards is under way when another session commits `DROP VIEW` or the like. It gets 40001, where PostgreSQL goes on. With four sessions that each ran such DDL every 100 statements, one of 3,215 did.
 
 ## Cause
 
@@ -20,8 +20,9 @@ More kinds of statement now say what they concern.
 | `REVOKE` on named tables | Those | A plan rests only on rights to the tables that it lists. Sequences and views are left out. |
 | `CREATE SEQUENCE` | Itself | A table with a `serial` makes one too. |
 | Replacing or dropping a function, if no function may then do more than before | All statements that run code, and no other | No name gets a new meaning, and a plan that calls nothing rests on no body. |
-| A new partition | Its tree, by the root | No table gets another root, as by `ATTACH` and `DETACH`. |
-| An enum or composite type whose name no type or function has | Nothing | It brings no code, and hides nothing. |
+| DDL on a partitioned table or a partition, `ATTACH` and `DETACH` too | Its tree, by the roots before and after | A plan of either version claims one of those. |
+| An empty schema | Nothing | It hides no name. |
+| An enum, composite type or domain whose name no type or function has | Nothing | It brings no user's code, and hides nothing. |
 | A function whose name no other function or type has | Nothing | A call of a name that means nothing is never proved to stay on some tables, so any DDL concerns it. |
 
 A function that takes one argument is left out: `(x).name` calls it, and a plan that did not know it took that for a field. A statement that runs stored code still restarts for any DDL that commits as it begins.

@@ -76,3 +76,15 @@ func TestNewPartitionsAndTypesConcernOnlyTheirOwnTables(t *testing.T) {
 		s.Run("DROP TYPE %s.%s", schemaOf(t), hiding)
 	}
 }
+
+func TestTheUpkeepOfPartitionsConcernsOnlyTheirTrees(t *testing.T) {
+	s := withRowsToMove(t)
+	s.RunEach("CREATE TABLE weekly (k int, week int) PARTITION BY LIST (week)", "CREATE TABLE weekly_1 (k int, week int)",
+		"SELECT create_distributed_table('weekly', 'k'), create_distributed_table('weekly_1', 'k')", "INSERT INTO weekly_1 SELECT generate_series(1, 9), 1")
+	testcluster.Check(t, s.moveRowsAround("ALTER TABLE weekly ATTACH PARTITION weekly_1 FOR VALUES IN (1)", "ALTER TABLE weekly ADD note text", "CREATE INDEX ON weekly (k)"))
+	s.Want("9", "SELECT count(*) FROM weekly WHERE note IS NULL")
+	testcluster.Check(t, s.moveRowsAround("ALTER TABLE weekly DETACH PARTITION weekly_1", "CREATE TABLE weekly_2 PARTITION OF weekly FOR VALUES IN (2)",
+		"TRUNCATE weekly_2", "DROP TABLE weekly_2", "CREATE DOMAIN weekly_number int CHECK (VALUE < 54)", "CREATE SCHEMA weekly_archive"))
+	s.Want("0|9", "SELECT (SELECT count(*) FROM weekly) || '|' || count(*) FROM weekly_1")
+	s.Run("DROP SCHEMA weekly_archive")
+}

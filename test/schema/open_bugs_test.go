@@ -17,7 +17,8 @@ func TestABlockWithTwoFaults(t *testing.T) {
 
 func TestUnrelatedDDLBetweenAStatementsSteps(t *testing.T) {
 	s := withRowsToMove(t)
-	err := s.moveRowsAround("CREATE DOMAIN unrelated int")
+	s.Run("CREATE VIEW unrelated AS SELECT 1")
+	err := s.moveRowsAround("DROP VIEW unrelated")
 	testcluster.KnownBug(t, "unrelated-ddl-restarts-statement", testcluster.SQLState(err) == "40001")
 }
 

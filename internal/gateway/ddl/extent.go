@@ -31,9 +31,18 @@ func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	return s
 }
 
-// standsApart reports whether r is a table whose rows no statement reaches under another table's name.
-func standsApart(r *catalog.Relation) bool {
-	return r.Kind != catalog.View && r.Parent == 0 && !r.HasHeirs() && !r.Partitioned
+// isKnownByRoot reports whether r is a table that all statements which reach its rows claim under one name: its own, or that of its tree of partitions.
+func (c *change) isKnownByRoot(r *catalog.Relation) bool {
+	if r.Parent == 0 {
+		return r.Partitioned || r.Kind != catalog.View && !r.HasHeirs()
+	}
+	parent := cmp.Or(c.after.RelationByOID(r.Parent), c.before.RelationByOID(r.Parent))
+	return parent != nil && parent.Partitioned
+}
+
+// roots returns the names by which shards know a relation, before and after the statement. ATTACH and DETACH change them.
+func (c *change) roots(oid uint32) shardwire.Tables {
+	return c.before.Roots(oid).With(c.after.Roots(oid))
 }
 
 // mayKeepToTables reports whether the statement is of a kind that changes nothing but tables, or only a function or a new type, and calls no user's function.
@@ -45,7 +54,11 @@ func (c *change) mayKeepToTables() bool {
 	switch c.Tree.Node.(type) {
 	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt, *pg.Node_ViewStmt,
 		*pg.Node_CreateTrigStmt, *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateFunctionStmt,
-		*pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt:
+		*pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt:
+	case *pg.Node_CreateSchemaStmt:
+		if c.Tree.GetCreateSchemaStmt().SchemaElts != nil {
+			return false
+		}
 	case *pg.Node_GrantStmt:
 		if grant := c.Tree.GetGrantStmt(); grant.Objtype != pg.ObjectType_OBJECT_TABLE || !grant.IsGrant && grant.Targtype != pg.GrantTargetType_ACL_TARGET_OBJECT {
 			return false
@@ -97,7 +110,7 @@ func (c *change) extent() (shardwire.Access, bool) {
 	var concerned []*catalog.Relation
 	mode := shardwire.Share
 	for _, l := range c.took {
-		locks, mode = locks.With(c.before.Roots(l.OID)), max(mode, lockModes[l.Mode])
+		locks, mode = locks.With(c.roots(l.OID)), max(mode, lockModes[l.Mode])
 		concerned = append(concerned, c.before.RelationByOID(l.OID))
 	}
 	if named := c.relation(cmp.Or(c.Tree.GetAlterTableStmt().GetRelation(), c.Tree.GetRenameStmt().GetRelation())); named != nil {
@@ -131,18 +144,12 @@ func (c *change) extent() (shardwire.Access, bool) {
 		}
 	}
 	for _, r := range concerned {
-		if !standsApart(r) && !c.isUnusedView(r) && !c.keepsItsRoot(r) || c.mayRunCode(r) {
+		if !c.isKnownByRoot(r) && !c.isUnusedView(r) || c.mayRunCode(r) {
 			return shardwire.Access{}, false
 		}
-		writes.Add(c.after.Roots(r.OID))
+		writes.Add(c.roots(r.OID))
 	}
 	return onTables(locks, mode, writes), true
-}
-
-// keepsItsRoot reports whether r is in a tree of partitions to which the statement only adds a new one. Shards know all those by their root.
-func (c *change) keepsItsRoot(r *catalog.Relation) bool {
-	parent := c.after.RelationByOID(r.Parent)
-	return c.Tree.GetCreateStmt().GetPartbound() != nil && (r.Partitioned || parent != nil && parent.Partitioned)
 }
 
 // takesUsedTypeName reports whether the statement makes a type that may hide another, or a function, on some search path.
@@ -150,6 +157,8 @@ func (c *change) takesUsedTypeName() bool {
 	name := c.Tree.GetCompositeTypeStmt().GetTypevar().GetRelname()
 	if enum := c.Tree.GetCreateEnumStmt(); enum != nil {
 		_, name = tree.Name(enum.TypeName)
+	} else if domain := c.Tree.GetCreateDomainStmt(); domain != nil {
+		_, name = tree.Name(domain.Domainname)
 	}
 	path := catalog.Path(append(c.before.SchemasWith(name), "pg_catalog"))
 	return name != "" && (c.before.Type(path, "", name) != nil || c.before.Functions(path, "", name) != nil ||
