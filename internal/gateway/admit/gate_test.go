@@ -34,7 +34,10 @@ type shard struct {
 
 func (s *shard) transact() { _ = s.transactAt(new(Place)) }
 
-func (s *shard) transactAt(place *Place) error {
+func (s *shard) transactAt(place *Place) error { return s.transactWithLag(place, 0) }
+
+// transactWithLag takes that long to get from the gate to the shard.
+func (s *shard) transactWithLag(place *Place, lag time.Duration) error {
 	defer place.Leave()
 	began := time.Now()
 	var err error
@@ -42,6 +45,7 @@ func (s *shard) transactAt(place *Place) error {
 		err = <-verdict
 	}
 	if err == nil {
+		time.Sleep(lag)
 		queued := time.Now()
 		s.workers <- struct{}{}
 		delay := time.Since(queued)

@@ -10,14 +10,18 @@ import (
 )
 
 // loopOver runs a closed loop for a while. Each transaction goes to the shard that pick returns.
+// Sessions that act at the same instant would do so in the order that the machine runs them, so each has a lag of its own.
 func loopOver(sessions int, lasting time.Duration, pick func(*rand.Rand) *shard) {
 	var clients sync.WaitGroup
+	lags := rand.New(rand.NewPCG(0, 0))
 	for i := range sessions {
+		lag := time.Duration(lags.Int64N(int64(100 * time.Microsecond)))
 		clients.Go(func() {
+			time.Sleep(lag)
 			var place Place
 			random := rand.New(rand.NewPCG(1, uint64(i)))
 			for began := time.Now(); time.Since(began) < lasting; {
-				_ = pick(random).transactAt(&place)
+				_ = pick(random).transactWithLag(&place, lag)
 			}
 		})
 	}
