@@ -10,12 +10,16 @@ import (
 )
 
 // loopOver runs a closed loop for a while. Each transaction goes to the shard that pick returns.
-// Sessions that act at the same instant would do so in the order that the machine runs them, so each has a lag of its own.
 func loopOver(sessions int, lasting time.Duration, pick func(*rand.Rand) *shard) {
+	loopWithLags(sessions, lasting, 0, pick)
+}
+
+// loopWithLags gives each session a lag of its own. Those that act at the same instant do so in the order that the machine runs them.
+func loopWithLags(sessions int, lasting, longest time.Duration, pick func(*rand.Rand) *shard) {
 	var clients sync.WaitGroup
 	lags := rand.New(rand.NewPCG(0, 0))
 	for i := range sessions {
-		lag := time.Duration(lags.Int64N(int64(100 * time.Microsecond)))
+		lag := time.Duration(lags.Float64() * float64(longest))
 		clients.Go(func() {
 			time.Sleep(lag)
 			var place Place
@@ -77,7 +81,7 @@ func TestShardsThatShareProcessorsShareTheWait(t *testing.T) {
 		wanted.workers = make(chan struct{}, 2)
 		other.workers = wanted.workers
 		wanted.processors, other.processors = true, true
-		loopOver(300, 10*time.Second, func(random *rand.Rand) *shard {
+		loopWithLags(300, 10*time.Second, 100*time.Microsecond, func(random *rand.Rand) *shard {
 			if random.IntN(10) < 6 {
 				return wanted
 			}
