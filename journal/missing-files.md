@@ -26,13 +26,13 @@ Answers and WAL wait until each notice is explained.
 | Commit log, multixacts | The WAL's latest truncation covers it. |
 | Subtransactions' parents | It ends before every backend's oldest transaction. Nothing is logged, so this takes a login, once in a checkpoint. |
 
-A rename counts as a removal, and so does a change of mode or owner that shuts PostgreSQL out. If the queue overflows, a checkup looks for all files. A standby is only marked as damaged, and condemned if it is promoted all the same. So is a new primary whose first checkup misses a file.
+A rename counts as a removal, and so does a change of mode or owner that shuts PostgreSQL out. If the queue overflows, a checkup looks for all files. A standby does not watch: a new primary is condemned if its first checkup misses a file.
 
 ## When nothing watches
 
 The notices die with the node. So a former primary that misses a file at its first checkup is condemned as a primary would be. Until that checkup has passed, nobody may fetch its last WAL, and it sends none if it is promoted. A checkup counts a file that is closed to PostgreSQL as missing.
 
-A member that gets no `inotify` instance once ran on with a warning. It now starts no PostgreSQL. Comparing the directories would have kept it running, but misses a change of mode, and a file that goes and comes back. Asking for the instance only at a promotion would need a third as many, but would fail in a failover, and not at a start.
+A member that gets no `inotify` instance once ran on with a warning. It now does not lead. Comparing the directories would have kept it running, but misses a change of mode, and a file that goes and comes back. Our first fix had every member take one at its start, or not start. That shows a shortage early, but Linux gives a user 128, so 43 shards no longer fitted on a machine.
 
 ## What is left
 

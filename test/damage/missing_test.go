@@ -127,9 +127,11 @@ func TestFilesThatPostgresRemovesAreNotMissed(t *testing.T) {
 	}
 }
 
+var losses = map[string]func(string) error{"removed": os.Remove, "closed": func(file string) error { return os.Chmod(file, 0) }}
+
 // The handler's commit is then in the longest log, and nothing has noted why it must not leave.
 func TestNodeThatDiesBeforeItMissesAFile(t *testing.T) {
-	for name, lose := range map[string]func(string) error{"removed": os.Remove, "closed": func(file string) error { return os.Chmod(file, 0) }} {
+	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
 			c := testcluster.Start(t, oneShard)
 			s := newScene(t, c)
@@ -152,6 +154,21 @@ func TestNodeThatDiesBeforeItMissesAFile(t *testing.T) {
 			}
 			s.Want("0", "SELECT count(*) FROM answers WHERE n = -length('things')")
 			s.Want("2000", "SELECT count(*) FROM things")
+		})
+	}
+}
+
+func TestFileThatGoesFromAStandby(t *testing.T) {
+	c := testcluster.Start(t, oneShard)
+	c.Session(t, 0).Run("CREATE TABLE things (k int); " + tryCount)
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, c)
+			file := s.unopened(2000)
+			s.handOver()
+			s.must(lose(file))
+			_ = s.switchTo(s.victim) // it must not serve before it has copied anew
+			s.wantStored("2000", "SELECT try_count()")
 		})
 	}
 }

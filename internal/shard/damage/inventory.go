@@ -135,18 +135,39 @@ func (d Dir) FindLosses(ctx context.Context, conn *pgconn.PgConn, before Invento
 		name := string(row[2])
 		xmax, _ := strconv.ParseUint(string(row[3]), 10, 64)
 		next := uint32(xmax)
-		file, exists := now.files[name]
+		_, exists := now.files[name]
 		now.known[name] = exists || before.known[name]
-		if file.closed {
-			lost.Missing = name + ": Permission denied"
-		} else if !exists && (before.known[name] || now.covers(row[0], next)) {
+		if !exists && (before.known[name] || now.covers(row[0], next)) {
 			lost.Missing = name
 		} else if before.known[name] || before.covers(row[0], next) && before.covers(row[1], next) {
 			lost.Hollow = cmp.Or(lost.Hollow, d.hollowSegment(name, before, now))
 		}
 	}
-	_, err = relations.Close()
+	if _, err = relations.Close(); err == nil && lost.Missing == "" {
+		lost.Missing, err = d.firstUnusable(ctx, conn, now)
+	}
 	return now, lost, err
+}
+
+// firstUnusable returns a relation's file that is closed to PostgreSQL, or a missing one of the catalogs whose files pg_class does not name.
+func (d Dir) firstUnusable(ctx context.Context, conn *pgconn.PgConn, now Inventory) (string, error) {
+	closed, query := map[string]string{}, selectRelationFiles+" AND relfilenode = 0"
+	for name, listed := range now.files {
+		if file, known := parseRemoved(name); listed.closed && known {
+			closed[file.First().String()], query = name, selectRelationFiles
+		}
+	}
+	result := conn.ExecParams(ctx, query, nil, nil, nil, nil).Read()
+	for _, row := range result.Rows {
+		relation := string(row[0])
+		if name, is := closed[relation]; is {
+			return name + ": Permission denied", nil
+		}
+		if _, listed := now.files[relation]; !listed && len(closed) == 0 && !d.exists(relation) { // it may have been rewritten since
+			return relation, nil
+		}
+	}
+	return "", result.Err
 }
 
 // hollowSegment returns a file of a relation that has lost its pages, if there is one. PostgreSQL

@@ -58,7 +58,6 @@ func (j *journal) close() {
 func (t *Tracker) Run(ctx context.Context) {
 	t.Consistent()
 	go t.keep(ctx)
-	go t.removals.run(ctx)
 	var load walLoad
 	for ok := true; ok; ok = nextPulse(ctx) {
 		_ = t.CatchUp() // it is tried again

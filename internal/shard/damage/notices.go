@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -107,6 +108,22 @@ func (n *notices) take(fd int, name string, events uint32, visit func(string)) {
 	case events&unix.IN_ATTRIB != 0 && n.isOpenable(name):
 	case events&unix.IN_ISDIR == 0 || events&unix.IN_DELETE == 0: // a directory's files have gone before it
 		visit(name)
+	}
+}
+
+// eachClosed visits the directories and logs' files that were closed to PostgreSQL before the watch began. The checkup finds those of relations.
+func (n *notices) eachClosed(visit func(name string)) {
+	for _, dir := range n.watched {
+		names := []string{"."}
+		if strings.HasPrefix(dir, "pg_") {
+			files, _ := n.dir.names(dir)
+			names = append(names, files...)
+		}
+		for _, name := range names {
+			if name = path.Join(dir, name); !n.isOpenable(name) {
+				visit(name)
+			}
+		}
 	}
 }
 

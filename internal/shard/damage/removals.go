@@ -29,19 +29,23 @@ type removals struct {
 	// lost is the sign of a loss, and ended why the suspects will stay.
 	lost  string
 	ended error
-	leads bool
 }
 
 // removalPoll is how often held WAL looks whether it may leave.
 const removalPoll = 500 * time.Microsecond
 
-// watchRemovals takes a server that is about to start.
+// watchRemovals takes a server that has just been promoted. A standby runs no stored code, and a user has few inotify instances.
+// What has gone before is for the checkup, which clients wait for anyway. The WAL waits too, if that is owed.
 func watchRemovals(tracker *Tracker) (*removals, error) {
 	notices, err := openNotices(tracker.options.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("cannot watch for removed files; raise fs.inotify.max_user_instances and max_user_watches: %w", err)
 	}
-	return &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1)}, nil
+	r := &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1)}
+	if notices.eachClosed(r.suspect); tracker.OwesCheckup() {
+		r.suspect(anyName)
+	}
+	return r, nil
 }
 
 // close does not wait for the kernel, which takes milliseconds.
@@ -120,46 +124,18 @@ func (r *removals) wake() {
 	}
 }
 
-// lead takes a member that has just been promoted. Its WAL waits for a checkup, if that is owed.
-func (r *removals) lead() {
-	if r != nil {
-		r.mu.Lock()
-		if r.leads = true; r.tracker.OwesCheckup() {
-			r.suspect(anyName)
-		}
-		r.mu.Unlock()
-		r.wake()
-		r.report()
-	}
-}
-
-// report condemns a primary, since its WAL may have a handler's doing. A standby has done nothing wrong.
+// report condemns the member, since its WAL may have a handler's doing.
 func (r *removals) report() {
 	r.mu.Lock()
-	sign, leads := r.lost, r.leads
+	sign := r.lost
 	r.mu.Unlock()
-	switch server := r.tracker.server; {
-	case sign == "" || !server.Running():
-	case leads:
+	if server := r.tracker.server; sign != "" && server.Running() {
 		_ = server.Condemn(sign)
-	default:
-		server.NoteDamage(sign)
 	}
 }
 
-// run judges until ctx ends. It takes a server that is consistent.
+// run judges until ctx ends.
 func (r *removals) run(ctx context.Context) {
-	if r == nil {
-		return
-	}
-	// The Tracker may not have seen why recovery has truncated a log. The first checkup judges those.
-	_ = r.look()
-	r.mu.Lock()
-	r.suspects = slices.DeleteFunc(r.suspects, func(name string) bool {
-		file, _ := parseRemoved(name)
-		return file.IsLog()
-	})
-	r.mu.Unlock()
 	go func() {
 		for r.notices.await() == nil {
 			_ = r.look()

@@ -30,7 +30,7 @@ func exhaustInotify() error {
 	return nil
 }
 
-func TestMemberDoesNotRunUnwatched(t *testing.T) {
+func TestOnlyAPrimaryNeedsInotify(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -45,8 +45,10 @@ func TestMemberDoesNotRunUnwatched(t *testing.T) {
 	must(err)
 	defer root.Close()
 	must(exhaustInotify())
-	_, err = OpenTracker(nil, Options{Dir: Dir{Root: root, Name: "data"}, Copied: true, WatchesFiles: true})
-	if err == nil || !strings.Contains(err.Error(), "fs.inotify.max_user_instances") {
+	tracker, err := OpenTracker(nil, Options{Dir: Dir{Root: root, Name: "data"}, Copied: true, WatchesFiles: true})
+	must(err)
+	defer tracker.Close()
+	if err := tracker.WatchFiles(t.Context()); err == nil || !strings.Contains(err.Error(), "fs.inotify.max_user_instances") {
 		t.Fatalf("got %v, want a refusal that names the limit", err)
 	}
 }

@@ -26,7 +26,7 @@ type Options struct {
 	Guarded bool
 	// SaveBytes is how much WAL may pass between two savings.
 	SaveBytes uint64
-	// WatchesFiles asks for each file that goes to be judged. CheckUp looks for all of them, once it runs.
+	// WatchesFiles asks for each file that goes from a primary to be judged. CheckUp looks for all of them, once it runs.
 	WatchesFiles bool
 	CheckUp      func(context.Context) (missing string, _ error)
 }
@@ -47,8 +47,8 @@ type Tracker struct {
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
 	replayed, passed atomic.Uint64
 	journal          journal
-	// removals is nil if files are not watched.
-	removals *removals
+	// removals is nil unless this is a primary whose files are watched.
+	removals atomic.Pointer[removals]
 
 	mu      sync.Mutex
 	control control
@@ -92,11 +92,6 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if t.files.Dir, err = t.data.Open("pg_wal"); err != nil {
 		return nil, err
 	}
-	if options.WatchesFiles {
-		if t.removals, err = watchRemovals(t); err != nil {
-			return nil, err
-		}
-	}
 	if options.Copied { // and so its control file does not say yet where replay begins
 		return t, t.removeSaved()
 	}
@@ -125,7 +120,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 // Close returns once the Tracker writes no more.
 func (t *Tracker) Close() {
 	t.journal.close()
-	t.removals.close()
+	t.removals.Load().close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files.Close()
@@ -316,12 +311,24 @@ func (t *Tracker) Lead(history wal.History) {
 	t.mu.Unlock()
 	t.Consistent()
 	_ = t.CatchUp() // Run tries again
-	t.removals.lead()
+}
+
+// WatchFiles judges each file that goes from a primary, until ctx ends with its PostgreSQL. One for which it fails must not serve.
+func (t *Tracker) WatchFiles(ctx context.Context) error {
+	if !t.options.WatchesFiles {
+		return nil
+	}
+	r, err := watchRemovals(t)
+	if err == nil {
+		t.removals.Store(r)
+		go r.run(ctx)
+	}
+	return err
 }
 
 // Inspect is replicate.Primary's. A Fault is for the caller's own reader to find.
 func (t *Tracker) Inspect(end, flushed wal.LSN) error {
-	if err := t.removals.await(); err != nil || uint64(end) <= t.passed.Load() {
+	if err := t.removals.Load().await(); err != nil || uint64(end) <= t.passed.Load() {
 		return err
 	}
 	t.mu.Lock()
@@ -333,13 +340,18 @@ func (t *Tracker) Inspect(end, flushed wal.LSN) error {
 }
 
 // KeepsFiles reports that no file which PostgreSQL needs has gone before the call.
-func (t *Tracker) KeepsFiles() bool { return t.removals == nil || t.removals.look() == nil }
+func (t *Tracker) KeepsFiles() bool {
+	r := t.removals.Load()
+	return r == nil || r.look() == nil
+}
 
 // FoundAllFiles takes a checkup's result.
 func (t *Tracker) FoundAllFiles() { t.complete.Store(true) }
 
 // OwesCheckup reports whether the log's end may have a handler's doing: a primary's node can die before it has judged a removal.
-func (t *Tracker) OwesCheckup() bool { return t.removals != nil && t.options.Led && !t.complete.Load() }
+func (t *Tracker) OwesCheckup() bool {
+	return t.options.WatchesFiles && t.options.Led && !t.complete.Load()
+}
 
 // OpenAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.
 func (t *Tracker) OpenAtCheckpoint(from, to wal.LSN) wal.Xids {

@@ -54,6 +54,9 @@ func (s *Server) openLog(history wal.History) error {
 	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, looker: keptConn{server: s}, tender: keptConn{server: s}}
 	log.tracker = s.latest.Load().tracker
 	log.tracker.Lead(history)
+	if err := log.tracker.WatchFiles(s.latest.Load().lifetime()); err != nil {
+		return errors.Join(err, dir.Close())
+	}
 	log.stream, err = replicate.Start(replicate.Config{
 		Primary: log, Floor: &s.floor, Dir: dir, History: history, Version: s.Install.Version,
 		Alone: !s.Replicated, KeptBytes: uint64(s.maxWALMB()) << 20,
