@@ -1,7 +1,7 @@
 // Package draw is how a node asks shard 0's for values of a sequence, outside any transaction.
 //
 // The values are larger than all that were drawn before the question was asked, and durable.
-// Nobody's rights are checked: the asker must have seen the role draw from that sequence.
+// Only an Insert's rights are checked. Otherwise the asker must have seen the role draw from that sequence.
 package draw
 
 import (

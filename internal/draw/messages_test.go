@@ -12,7 +12,7 @@ func FuzzMessagesReadBackAsTheyWereSent(f *testing.F) {
 	f.Add(byte(kindValues), []byte{})
 	f.Add(byte(kindExhausted), []byte("reached 100%"))
 	f.Add(byte(kindFailure), []byte("no lease"))
-	f.Add(byte(kindQuestion), Question{`public."a b"`, 7}.Append(nil))
+	f.Add(byte(kindQuestion), Question{`public."a b"`, 7, Insert{"public.t", "clerk"}, 1 << 63}.Append(nil))
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		if q, err := decodeQuestion(payload); err == nil && !bytes.Equal(q.Append(nil), payload) {
 			t.Errorf("the question %q was read as %v", payload, q)

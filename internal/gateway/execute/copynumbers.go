@@ -3,7 +3,6 @@ package execute
 import (
 	"cmp"
 	"encoding/binary"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -27,10 +26,7 @@ type numbering struct {
 	table           valueTable
 }
 
-var (
-	onlyDraws    = regexp.MustCompile(`^(sluice\.|pg_catalog\.)?nextval\('([^']|'')*'::regclass\)$`)
-	integerSizes = map[uint32]int{pgtype.Int2OID: 2, pgtype.Int4OID: 4, pgtype.Int8OID: 8}
-)
+var integerSizes = map[uint32]int{pgtype.Int2OID: 2, pgtype.Int4OID: 4, pgtype.Int8OID: 8}
 
 var errUnordered = sqlerr.Unsupported("Leave the column that has the sequence out of the list, and the DEFAULT option too. The role needs INSERT on that column.",
 	"the rows of this COPY cannot be numbered in their order across shards")
@@ -80,7 +76,7 @@ func (c *copyIn) Numbers() bool {
 	}
 	for i, column := range c.defaulted {
 		shares := slices.ContainsFunc(c.defaulted[:i], func(other *catalog.Column) bool { return other.Sequence == column.Sequence })
-		if shares || integerSizes[column.Type] == 0 || !onlyDraws.MatchString(column.Default) || cat.RelationByOID(column.Sequence) == nil {
+		if shares || !column.OnlyDraws() || cat.RelationByOID(column.Sequence) == nil {
 			return false
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 // noteDraws remembers that a backend may have values for the session's currval.
 func (s *session) noteDraws(p *plan.Plan) {
+	s.keys.Note(s.env.Catalog, p)
 	if q, ok := p.Statement.(*plan.Query); ok && q.Access.Draws() {
 		s.drew = true
 	}
@@ -18,6 +19,7 @@ func (s *session) discardSequences() error {
 	if !s.drew {
 		return nil
 	}
+	s.keys.Forget()
 	s.join(s.level())
 	access := shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode, Sequences: shardwire.Draws}
 	_, err := s.env.Ask(0, shardwire.Statement{SQL: "DISCARD SEQUENCES", Bind: pgwire.TextBind(), Effect: shardwire.Writes, Access: access})

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/serial"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -253,14 +254,19 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 			break
 		}
 		w.batch = append(w.batch, steps[i].portal.work(steps[i].describe))
+		w.batch[i].Plan = s.keys.Recall(s.forKeys(), w.batch[i].Plan)
 	}
 	n := len(w.batch)
 	// A timeout is for each statement, and a reader's rows must not wait on a shard behind a slow one.
 	s.txn.SetPrompt(n > 1 && (s.settings.Current.StatementTimeout > 0 || s.tx.writes == 0))
+	keyed := thenCommit && len(steps) == 1 && s.drawKey(&w.batch[0])
 	run := s.server.executor.Start(&s.env, w.batch, thenCommit && n == len(steps))
 	done, err = s.relay(run, steps[:n], began)
 	if closeErr := run.Close(); err == nil {
 		err = closeErr
+	}
+	if keyed {
+		err = serial.Explain(s.env.Catalog, err)
 	}
 	err = s.endCopy(err)
 	if err != nil || n == len(steps) {

@@ -28,6 +28,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/notify"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/serial"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
@@ -71,6 +72,7 @@ type session struct {
 	// lapsed names the temporary tables that went with their transactions, and that PostgreSQL would have kept.
 	lapsed []string
 	path   searchPath
+	keys   serial.Keys
 
 	ids
 	// begun is what txn was begun with, if inTxn. A replay keeps both.

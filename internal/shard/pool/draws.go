@@ -41,3 +41,11 @@ func (b *Backend) queueDraws() (queued int) {
 	b.QueueOwn(discardSequences)
 	return 1
 }
+
+// ForgetDraws ends a session's stretch, on whichever of the server's backends it is.
+func (p *Pool) ForgetDraws(session uint64) {
+	d := &p.server.drawers
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.latest, session)
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -43,6 +44,8 @@ type Term struct {
 	// Leased reports that no later term can have begun, if clocks run. Rounds proves that none had when a draw began.
 	Leased func() bool
 	Rounds *confirm.Asker
+	// BeginDraw gives draw.Answer.At.
+	BeginDraw func(session uint64) (timestamp.Timestamp, error)
 }
 
 // Service is one node's part.
@@ -51,7 +54,7 @@ type Service struct {
 	Topology *topology.Client
 	Dialer   *link.Dialer
 
-	source atomic.Pointer[batcher]
+	source atomic.Pointer[source]
 
 	mu     sync.Mutex
 	tenure *topology.Tenure
@@ -61,7 +64,7 @@ type Service struct {
 func (s *Service) Register(mux *link.Mux) {
 	draw.Handle(mux, func(q draw.Question, reply func(draw.Answer)) {
 		if source := s.source.Load(); source != nil {
-			source.ask(q.Name, q.Count, reply)
+			source.ask(q, reply)
 		} else {
 			reply(draw.Answer{Err: errors.New("this node is not the primary of shard 0")})
 		}
@@ -77,20 +80,19 @@ func (s *Service) Start(ctx context.Context, term Term) error {
 	if err != nil {
 		return err
 	}
-	b := newBatcher(ctx, source.draw)
-	s.source.Store(b)
-	context.AfterFunc(ctx, func() { s.source.CompareAndSwap(b, nil) })
+	s.source.Store(source)
+	context.AfterFunc(ctx, func() { s.source.CompareAndSwap(source, nil) })
 	return nil
 }
 
-func (s *Service) askShardZero(ctx context.Context, name string, count int) ([]int64, error) {
+func (s *Service) askShardZero(ctx context.Context, from supply, count int) ([]int64, error) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(retryPause) {
-		got := s.call(ctx, draw.Question{Name: name, Count: count})
+		got := s.call(ctx, draw.Question{Name: from.name, Count: count})
 		if _, final := errors.AsType[*sqlerr.Error](got.Err); final || got.Err == nil {
 			return got.Values, got.Err
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			return nil, sqlerr.New(sqlerr.CodeRestart, "shard 0 gave no value of sequence %s: %v", name, got.Err)
+			return nil, sqlerr.New(sqlerr.CodeRestart, "shard 0 gave no value of sequence %s: %v", from.name, got.Err)
 		}
 	}
 }

@@ -28,7 +28,8 @@ const (
 // source draws from shard 0's sequences.
 type source struct {
 	Term
-	db *pgxpool.Pool
+	db     *pgxpool.Pool
+	values *batcher
 }
 
 func openSource(ctx context.Context, term Term) (*source, error) {
@@ -50,18 +51,39 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, db.Close)
-	return &source{Term: term, db: db}, nil
+	s := &source{Term: term, db: db}
+	s.values = newBatcher(ctx, s.draw)
+	return s, nil
+}
+
+func (s *source) ask(q draw.Question, reply func(draw.Answer)) {
+	if q.For == (draw.Insert{}) {
+		s.values.ask(q.Name, q.Count, reply)
+		return
+	}
+	at, err := s.BeginDraw(q.Session)
+	if err != nil {
+		reply(draw.Answer{Err: err})
+		return
+	}
+	s.values.askFrom(supply{q.Name, q.For}, q.Count, func(got draw.Answer) {
+		got.At = at
+		reply(got)
+	})
 }
 
 // draw returns values that no later primary can give again. Of PostgreSQL's errors, only
 // exhaustion is final: a sequence that is locked or missing may belong to DDL that is committing.
-func (s *source) draw(ctx context.Context, name string, count int) (values []int64, err error) {
+func (s *source) draw(ctx context.Context, from supply, count int) (values []int64, err error) {
 	round := s.Rounds.Ask()
 	var header []byte
 	var batch pgx.Batch
-	batch.Queue(`SELECT sluice.draw_values($1::text::regclass, $2)`, name, count).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&values) })
-	batch.Queue(`SELECT substr(sluice.raw_page($1, 0), 1, 8)`, name).
+	sql, args := `SELECT sluice.draw_values($1::text::regclass, $2)`, []any{from.name, count}
+	if in := from.insert; in != (draw.Insert{}) {
+		sql, args = `SELECT sluice.draw_keys($1::text::regclass, $2, $3::text::regclass, $4)`, append(args, in.Table, in.Role)
+	}
+	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(&values) })
+	batch.Queue(`SELECT substr(sluice.raw_page($1, 0), 1, 8)`, from.name).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&header) })
 	err = s.db.SendBatch(ctx, &batch).Close()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == draw.CodeExhausted {

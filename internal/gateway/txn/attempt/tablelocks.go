@@ -84,6 +84,9 @@ func (a *Attempt) addLock(table uint32, mode shardwire.LockMode, at timestamp.Ti
 	a.tables.add(heldLock{TableLock: shardwire.TableLock{Table: table, Mode: mode, At: at}, savepoint: a.savepoints.lastSerial})
 }
 
+// HeldSince adds a weak lock that no statement has taken.
+func (a *Attempt) HeldSince(l shardwire.TableLock) { a.addLock(l.Table, l.Mode, l.At) }
+
 // Locking is what a statement other than a query has done to whole tables.
 type Locking struct {
 	// Locks are the strong ones that it has taken.
