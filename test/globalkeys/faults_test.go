@@ -169,7 +169,7 @@ func TestAKeyWhoseBuilderHasDiedRejectsNoRows(t *testing.T) {
 			t.Error("the build has outrun the test")
 		}
 	})
-	const triggers = "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'big'::regclass"
+	const triggers = "SELECT count(*) FROM pg_trigger WHERE tgrelid = 'big'::regclass AND tgname ^@ 'Key'"
 	other.Await("5", triggers)
 	testcluster.Check(t, s.cluster.Kill("gateway-0"))
 	builder.Wait()

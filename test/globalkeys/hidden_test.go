@@ -31,14 +31,16 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	s := newScene(t, testcluster.Options{})
 	s.Run("INSERT INTO members VALUES (%d, 'a')", s.clubOn(1))
 	entries := s.Run("SELECT min(relname) FROM pg_class WHERE relname ^@ 'entries_' AND relkind = 'r'")
-	s.Fails("42501", "TABLE sluice.key_notes", "DELETE FROM sluice."+entries, "DROP TABLE sluice."+entries, "ALTER TABLE members DISABLE TRIGGER ALL")
+	s.Fails("42501", "TABLE sluice.key_notes", "DELETE FROM sluice."+entries, "DROP TABLE sluice."+entries)
+	s.Run("ALTER TABLE members DISABLE TRIGGER ALL")                                                     // which leaves the hidden ones on
 	s.Want("t", "SELECT sum(pg_total_relation_size(schemaname || '.' || tablename)) > 0 FROM pg_tables") // as tools ask
 	for _, call := range []string{
 		"pg_sluice.note('', 1, '', '', '', NULL)", "sluice.take_key_notes(false, '')", "sluice." + entries + "_claim('{}', '{}', '')",
 		"sluice." + entries + "_release('{}', '{}', '')",
 		"sluice.reserve_keys('', '{}', '{}', '')", "sluice." + entries + "_find('{}', '')", "sluice.change_ranges('', true, '[]', '')",
 		"sluice.watch_reference('members', '', '', '[]', '')", "sluice.run_for_key('members', '', '[]', '')", "sluice.make_runners()",
-		"sluice.empty_keys('{}', '')",
+		"sluice.empty_keys('{}', '')", "sluice.evicted_tables('')", "sluice.take_evicted('public.members', '', 0, '')", "sluice.store_evicted('[]', '')",
+		"sluice.offer_rows(1, ARRAY[1], '')", "pg_sluice.imaged_row('', 1)", "sluice.watch_shard_keys()",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '[]', '', '')", "sluice.note_rows('members', '', 1, '', '')", "sluice.allow_for_strays()",
 	} {
 		s.superuser(0).Fails("42501", "SET SESSION AUTHORIZATION sluice; SELECT "+call)

@@ -22,7 +22,7 @@ type suite struct {
 	env          []string
 }
 
-var errNoSuchSuite = errors.New("name suites among: standard, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18")
+var errNoSuchSuite = errors.New("name suites among: standard, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18, or a package such as ./test/sql")
 
 var unitPackages = []string{"./cmd/...", "./internal/...", "./test/manual", "./test/simulation"}
 
@@ -48,6 +48,8 @@ func findSuite(ctx context.Context, name string) (*suite, error) {
 		s.except = regexp.MustCompile(`BoundsOnMemory|IdleSessionsAreSmall|WouldTakeGigabytes|ResultsOfEverySize`)
 	case name == "race":
 		s.packages, s.buildFlags, s.testFlags = unitPackages, []string{"-race"}, []string{"-test.short"}
+	case strings.HasPrefix(name, "./"):
+		s.packages = []string{name}
 	case isVersion: // recovery, and a short "sluice verify"
 		bin, err := output(exec.CommandContext(ctx, "scripts/get-postgres", major))
 		if err != nil {

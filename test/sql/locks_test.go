@@ -47,14 +47,15 @@ func (c client) table(name string, rows int) {
 func TestWriterWaitsForMovedRow(t *testing.T) {
 	mover, writer := connect(t), connect(t)
 	mover.table("moved", 8)
+	far := mover.try("SELECT min(g) FROM generate_series(3000, 3100) g WHERE sluice.shard_of(g) <> sluice.shard_of(2000)")
 	for _, c := range []struct{ move, begin, write, want string }{
 		{"k = k + 1000", "", "id = 1", "UPDATE 1"},
 		{"k = 2000", "", "id = 1", "UPDATE 1"},
 		{"k = k + 0", "", "k = 2000", "UPDATE 1"},
-		{"k = k + 1", readCommitted, "id = 1", "40001"},
-		{"k = 3000", readCommitted, "id = 1", "40001"},
+		{"k = k - 2000 + " + far, readCommitted, "id = 1", "40001"},
+		{"k = 2000", readCommitted, "id = 1", "40001"},
 		// The key stays, as when an ORM sets every column.
-		{"k = 3000, n = n", readCommitted, "id = 1", "UPDATE 1"},
+		{"k = 2000, n = n", readCommitted, "id = 1", "UPDATE 1"},
 	} {
 		mover.Want("UPDATE 1", "BEGIN; UPDATE moved SET "+c.move+" WHERE id = 1")
 		if c.begin != "" {
@@ -67,7 +68,7 @@ func TestWriterWaitsForMovedRow(t *testing.T) {
 		}
 		writer.try("COMMIT")
 	}
-	mover.Want("3000|4", "SELECT k, n FROM moved WHERE id = 1")
+	mover.Want("2000|4", "SELECT k, n FROM moved WHERE id = 1")
 }
 
 func TestLimitLocksNoMoreRows(t *testing.T) {

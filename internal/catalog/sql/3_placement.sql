@@ -102,11 +102,16 @@ BEGIN
 END $$;
 
 -- EXCEPTION WHEN OTHERS does not catch this error. The gateway gives it the code of a refusal.
-CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.reject_misplaced(relation name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE assert_failure USING SCHEMA = 'sluice',
-    MESSAGE = pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', tg_table_name),
+    MESSAGE = pg_catalog.format('a function or trigger gave a row of %I a shard key that belongs on another shard', relation),
     HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
+END $$;
+
+CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.reject_misplaced(tg_table_name);
 END $$;
 
 CREATE FUNCTION sluice.base_type(type oid, modifier integer, OUT base oid, OUT base_modifier integer, OUT is_enum boolean)
@@ -129,19 +134,16 @@ END $$;
 CREATE FUNCTION sluice.row_shard(key text, type oid) RETURNS text LANGUAGE sql STABLE
   RETURN format(CASE WHEN (sluice.base_type(type, -1)).is_enum THEN 'sluice.shard_of(sluice.enum_label(%s))' ELSE 'sluice.shard_of(%s)' END, key);
 
--- Rows that the gateway routes need no check. So only a table whose keys users' code or a cascade can set gets a
--- hidden trigger that checks each row's shard. It is named after the key's type, and replaced when that changes.
+-- Rows that the gateway routes need no check. So only a table into which users' code can insert gets a
+-- hidden trigger that checks each new row's shard. It is named after the key's type, and replaced when that changes.
 -- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
 CREATE FUNCTION sluice.guard_placement() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   g record;
   guard oid;
-  -- A trigger or a generated column can change the key that these refer to, though no statement names it.
-  cascaded oid[] := ARRAY(SELECT conrelid FROM pg_constraint JOIN sluice.shard_keys ON relation = conrelid AND attnum = ANY (conkey)
-    WHERE confupdtype IN ('n', 'd') OR confupdtype = 'c' AND confrelid NOT IN (SELECT relation FROM sluice.shard_keys));
 BEGIN
-  PERFORM sluice.hash_citext();
-  IF cascaded = '{}' AND NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
+  PERFORM sluice.hash_citext(), sluice.watch_shard_keys();
+  IF NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
     AND NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'sluice.misplaced'::regproc) THEN
     RETURN;
   END IF;
@@ -160,10 +162,10 @@ BEGIN
         UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
           AND refclassid = 'pg_class'::regclass WHERE ev_class = reached.oid) AS n (next)
     ), wanted AS (
-      SELECT relation, ('Placement_sluice_' || atttypid)::name AS tgname, attname, atttypid
+      SELECT relation, ('Placement_sluice_of_' || atttypid)::name AS tgname, attname, atttypid
       FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
-      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 3 = 3 AND tgtype & 20 <> 0)
-        OR relation IN (SELECT oid FROM reached) OR relation = ANY (cascaded)
+      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 7 = 7)
+        OR relation IN (SELECT oid FROM reached)
     ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
     SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)
     WHERE attname IS NULL OR oid IS NULL
@@ -172,7 +174,7 @@ BEGIN
       EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
       CONTINUE;
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s <> %s) EXECUTE FUNCTION sluice.misplaced()',
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (%s <> %s) EXECUTE FUNCTION sluice.misplaced()',
       g.tgname, g.relation, sluice.row_shard('NEW.' || quote_ident(g.attname), g.atttypid), sluice.own_shard());
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
     -- The guard must not stand in the way of ALTER COLUMN.

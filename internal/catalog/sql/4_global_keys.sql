@@ -22,8 +22,15 @@ CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
   SELECT nullif(sluice.backend_setting('sluice.key_round', true), '')::bigint;
 $$;
 
+-- A count would be rolled back with a savepoint, and come again.
+CREATE FUNCTION pg_sluice.open_round() RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  SET CONSTRAINTS sluice.keys_checked DEFERRED;
+  RETURN set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true);
+END $$;
+
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
-CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[]) RETURNS boolean LANGUAGE plpgsql
+CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[], updated boolean = false) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
@@ -31,14 +38,12 @@ DECLARE
   owner CONSTANT bigint := sluice.text_hash(shard_key);
 BEGIN
   -- An upsert sends a row to the shard of the one in conflict, which may have gone. As in sluice.misplaced, no function can catch this.
-  IF change = 1 AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
+  IF change = 1 AND NOT updated AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function or trigger gave a row a shard key that belongs on another shard',
       HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
   END IF;
   IF this_round IS NULL THEN
-    -- A count would be rolled back with a savepoint, and come again.
-    this_round := set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true);
-    SET CONSTRAINTS sluice.keys_checked DEFERRED;
+    this_round := pg_sluice.open_round();
   END IF;
   INSERT INTO sluice.key_notes VALUES (own, this_round, NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards),
     clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192), subject);
@@ -279,7 +284,6 @@ BEGIN
   PERFORM pg_sluice.make_key_functions(id);
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
-  PERFORM sluice.make_runners() FROM sluice.key_triggers WHERE key = id AND fills;
   RETURN pg_relation_size(target);
 END $$;
 

@@ -147,6 +147,8 @@ BEGIN
       JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
       WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
+    'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
+      WHERE c.relkind = 'p' AND (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')),
     'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),

@@ -110,6 +110,9 @@ func (c *change) run() error {
 	if err := c.makeLogged(); err != nil {
 		return err
 	}
+	if err := c.spareHiddenTriggers(); err != nil {
+		return err
+	}
 	if err := c.skipPendingCheck(); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/relocate"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -30,8 +31,8 @@ func (e *execution) statement(step *physical.Step, tables []*table, results pgwi
 	if fitted != step || e.run.params.searchesMany(e.query) {
 		s.Options |= shardwire.Once
 	}
-	if step.Moves {
-		s.Options |= shardwire.Moves
+	if step.Relocates && !e.onlyPlans {
+		s.SQL = relocate.Allow(s.SQL)
 	}
 	e.job.rewritten = e.job.rewritten || !step.Verbatim || e.prefix != ""
 	var args []argument

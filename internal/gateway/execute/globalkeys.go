@@ -8,8 +8,10 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/relocate"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // A statement that may change a global key runs by itself. Run.send notes the shards on which it writes, and keeps
@@ -24,17 +26,31 @@ type keyWrites struct {
 	noteless bool
 	// deferring, unless nil, is the session's. It gets the shards too.
 	deferring map[int]bool
-	// acting says that the checker's next parts are a foreign key's action.
+	// acting says that the checker's next parts write users' rows, as a foreign key's action does.
 	acting bool
 	// midway says that the statement has steps left, which need its snapshot.
 	midway bool
-	result checked
+	// relocating says that the statement may move rows to other shards.
+	relocating bool
+	result     checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error
 }
 
+// watchKeys has the statement followed in this way.
+func (r *Run) watchKeys() *keyWrites {
+	if r.keyWrites == nil {
+		r.keyWrites = r.newKeyWrites()
+	}
+	return r.keyWrites
+}
+
 func (r *Run) newKeyWrites() *keyWrites {
 	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
+	w.checker.Carrier = relocate.Carrier{Catalog: r.env.Catalog, Run: func(parts []txn.Statement) ([][]byte, error) {
+		w.acting = true
+		return r.sendSequel(parts)
+	}}
 	if n := len(r.jobs); n > 0 && r.env.Catalog.DefersKeys(r.jobs[n-1].statement.Plan.Reached()) {
 		if r.session.deferring == nil {
 			r.session.deferring = map[int]bool{}
@@ -80,6 +96,11 @@ func (r *Run) checkGlobalKeys() error {
 
 // updateEntries goes on for as long as the actions of foreign keys write more rows.
 func (r *Run) updateEntries() error {
+	if w := r.keyWrites; w.relocating && len(w.shards) > 0 {
+		if err := w.checker.Carrier.Carry(slices.Clone(w.shards)); err != nil {
+			return err
+		}
+	}
 	for w := r.keyWrites; len(w.shards) > 0; {
 		shards := w.shards
 		w.shards = nil
@@ -88,6 +109,15 @@ func (r *Run) updateEntries() error {
 		}
 	}
 	return nil
+}
+
+// blameStrays doubts a duplicate that a row has met on its way to the other half of a split, whose old rows are still here.
+func (r *Run) blameStrays(err error) error {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	if ok && r.keyWrites.relocating && len(r.env.Catalog.Halves) > 0 && (e.Code == "23505" || e.Code == "23P01") {
+		return txn.Restart("a new shard key may have met a row that a split has yet to delete")
+	}
+	return err
 }
 
 // withKeysChecked returns the result of a statement, or of its latest FETCH, as the client may get it.
@@ -142,7 +172,7 @@ func (c *checked) runAndCheck() error {
 	for {
 		messages, err := c.inner.Next()
 		if err != nil {
-			return c.run.keyWrites.explainMisplaced(err)
+			return c.run.blameStrays(c.run.keyWrites.explainMisplaced(err))
 		}
 		if messages == nil {
 			c.tag = c.inner.appendTag(nil)

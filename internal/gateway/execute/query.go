@@ -115,6 +115,12 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 	if program == nil || err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(program.Steps, func(s *physical.Step) bool { return s.Relocates }) {
+		if !first {
+			return nil, nil
+		}
+		r.watchKeys().relocating = true
+	}
 	e := r.newExecution(j, q, program)
 	if first && q.Whole != nil && q.Whole.Route.All {
 		if err := r.lookAhead(e); err != nil {

@@ -1,8 +1,6 @@
 package execute
 
 import (
-	"math"
-
 	"github.com/sluicedb/sluice/internal/gateway/copyout"
 	"github.com/sluicedb/sluice/internal/gateway/execute/operator"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
@@ -94,9 +92,6 @@ func (e *execution) finish(out *physical.Output, parts *partSet) (_ *combined, e
 	if err == nil && (out.Limit != nil || out.Offset != nil || out.Distinct) {
 		c.window, err = newWindow(c.rows, &r.params, out.Offset, out.Limit)
 		c.rows = c.window
-	}
-	if out.CountOnly {
-		c.rows = &operator.Limit{Input: c.rows, Skip: math.MaxInt64, Max: math.MaxInt64}
 	}
 	if out.Encode != nil {
 		c.rows = copyout.NewEncoder(c.rows.Next, out.Encode)

@@ -58,7 +58,7 @@ func (t onShards) lend(shards int, saves bool) (*loan.Loan, error) {
 // record comes before the parts of a query.
 func (r *Run) record(q *plan.Query) {
 	if q.ChangesGlobalKeys {
-		r.keyWrites = r.newKeyWrites()
+		r.watchKeys()
 	}
 	if q.Modifies || q.Stores {
 		r.env.txn.Record()

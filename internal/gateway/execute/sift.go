@@ -2,8 +2,10 @@ package execute
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/relocate"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -19,6 +21,9 @@ func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	default:
 		first, last := r.env.Catalog.Ranges.Bounds(t.shard)
 		if sifted, ok := q.Sift(s.SQL, first, last); ok {
+			if strings.HasSuffix(s.SQL, relocate.Allow("")) { // printing drops comments
+				sifted = relocate.Allow(sifted)
+			}
 			s.SQL = sifted
 			s.Access.Care |= shardwire.Sifted
 			return true

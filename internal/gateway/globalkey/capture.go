@@ -53,10 +53,12 @@ func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
 		return nil, err
 	}
 	was.shown = "NULL"
-	releases, claims := was.note(k, -1), is.note(k, 1)
+	releases, inserts := was.note(k, -1), is.note(k, 1)
+	is.updated = true
+	claims := is.note(k, 1)
 	changes := fmt.Sprintf("(%s, %s, %s) IS DISTINCT FROM (%s, %s, %s)", was.value, was.shardKey, was.ranges, is.value, is.shardKey, is.ranges)
 	return []trigger{
-		{Name: "insert", Event: "insert", Condition: claims, guard: "true"},
+		{Name: "insert", Event: "insert", Condition: inserts, guard: "true"},
 		{Name: "update", Event: "update", Condition: fmt.Sprintf("CASE WHEN %s THEN %s OR %s END", changes, releases, claims), guard: changes},
 		{Name: "delete", Event: "delete", Condition: releases, guard: "true"},
 	}, nil
@@ -93,11 +95,14 @@ type capture struct {
 	shown string
 	// ranges is an array of texts, or NULL. It has the parts that must not overlap, which are not in value.
 	ranges string
+	// updated says that the row may be about to leave its shard.
+	updated bool
 }
 
 // note returns the call that adds change to the number of rows with the value.
 func (c capture) note(k catalog.TableKey, change int) string {
-	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s) END", c.value, sqltext.Literal(k.ID), change, c.shardKey, c.shown, c.ranges)
+	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s, %t) END",
+		c.value, sqltext.Literal(k.ID), change, c.shardKey, c.shown, c.ranges, c.updated)
 }
 
 func captureOf(k catalog.TableKey, row string) (c capture, err error) {

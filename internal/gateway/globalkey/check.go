@@ -22,6 +22,7 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/relocate"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -38,6 +39,8 @@ type Checker struct {
 	Run func([]txn.Statement) ([][]byte, error)
 	// Plan returns the Effect and Access of a write, but for its keys. Only actions need it.
 	Plan func(sql string) (shardwire.Statement, error)
+	// Carrier is for the actions that change shard keys.
+	Carrier relocate.Carrier
 	// Strays, unless nil, reports whether a shard may have rows that a split has given to another.
 	Strays func(shard int) bool
 	// Building says that the notes are of rows that were there before the key.

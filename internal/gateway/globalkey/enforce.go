@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/relocate"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // A foreign key is enforced as PostgreSQL does it, by queries. A new child locks its parent FOR KEY SHARE, until the commit.
@@ -128,14 +128,42 @@ const keyShare = " FOR KEY SHARE OF t"
 
 // withChildren returns the subjects that some child has. It locks those children, and so waits for whoever is removing them.
 func (c *Checker) withChildren(s search, among []int) (_ []int, err error) {
-	like := shardwire.Statement{Access: plainAccess()}
-	like.Access.Reads = c.Catalog.Roots(s.in.Table.OID)
 	// Most searches find nothing, and need no branch.
-	if among, err = c.ask(s, s.route(among), like, func(match string) string { return s.query(match, "") }); err != nil {
+	if among, err = c.look(s, among); err != nil {
 		return nil, err
 	}
-	like.Effect, like.Access.Refers = shardwire.Writes, like.Access.Reads
-	return c.ask(s, s.route(among), like, func(match string) string { return s.query(match, keyShare) })
+	like := shardwire.Statement{Effect: shardwire.Writes, Access: plainAccess()}
+	like.Access.Reads = c.Catalog.Roots(s.in.Table.OID)
+	like.Access.Refers = like.Access.Reads
+	locked, err := c.ask(s, s.route(among), like, func(match string) string { return s.query(match, keyShare) })
+	if err != nil {
+		return nil, err
+	}
+	return locked, c.confirmGone(s, without(among, locked))
+}
+
+// look returns the subjects that some row has, at one snapshot of all shards.
+func (c *Checker) look(s search, among []int) ([]int, error) {
+	like := shardwire.Statement{Access: plainAccess()}
+	like.Access.Reads = c.Catalog.Roots(s.in.Table.OID)
+	return c.ask(s, s.route(among), like, func(match string) string { return s.query(match, "") })
+}
+
+// confirmGone follows locks that have found no row. They also miss one that changes shards meanwhile.
+func (c *Checker) confirmGone(s search, among []int) error {
+	found, err := c.look(s, among)
+	if len(found) > 0 {
+		return txn.Restart("a concurrent transaction has moved a row that a foreign key names, or added one")
+	}
+	return err
+}
+
+// without takes a sorted list.
+func without(among, found []int) []int {
+	return slices.DeleteFunc(slices.Clone(among), func(at int) bool {
+		_, ok := slices.BinarySearch(found, at)
+		return ok
+	})
 }
 
 // withoutParent returns the subjects that no parent has, and locks the others' parents.
@@ -151,7 +179,10 @@ func (c *Checker) withoutParent(x *catalog.Crossing, s search, among []int) (_ [
 			among, err = c.lockParents(s, to, among)
 		}
 	}
-	return among, err
+	if err != nil {
+		return nil, err
+	}
+	return among, c.confirmGone(s, among)
 }
 
 // beside guesses that parents are on their children's one shard, if both tables go by a column of the same name, such as a tenant.
@@ -169,10 +200,7 @@ func (c *Checker) lockParents(s search, to shares, among []int) ([]int, error) {
 	like := shardwire.Statement{Effect: shardwire.Writes, Access: plainAccess()}
 	like.Access.Sight, like.Access.Refers = shardwire.Blind, c.Catalog.Roots(s.in.Table.OID)
 	found, err := c.ask(s, to, like, func(match string) string { return s.query(match, keyShare) })
-	return slices.DeleteFunc(slices.Clone(among), func(at int) bool {
-		_, ok := slices.BinarySearch(found, at)
-		return ok
-	}), err
+	return without(among, found), err
 }
 
 // locate asks the entries of a global key where parents are likely to be. It names no shard keys, since the lock lets a row's key change.
@@ -234,16 +262,29 @@ func (c *Checker) keyOn(side catalog.KeySide) (catalog.TableKey, []int) {
 // act carries out a key's action.
 func (c *Checker) act(x *catalog.Crossing, e event, s search) error {
 	columns, sets := s.assignments(x, e)
-	if key := x.From.ShardKey(); key >= 0 && slices.Contains(columns, x.Columns[key]) {
-		moving, err := c.withChildren(s, positionsOf(s.subjects))
-		if len(moving) > 0 {
-			return sqlerr.Unsupported("Delete those rows first, and insert them anew.", "the foreign key %s would change the shard key of %s", x.Name, x.From.Table.Name)
+	key := x.From.ShardKey()
+	relocates := key >= 0 && slices.Contains(columns, x.Columns[key])
+	if relocates {
+		if why := c.Catalog.RelocationObstacle(x.From.Table, columns); why != "" {
+			moving, err := c.withChildren(s, positionsOf(s.subjects))
+			if len(moving) > 0 {
+				return catalog.CannotRelocate(x.From.Table, why)
+			}
+			return err
 		}
-		return err
 	}
 	like, err := c.Plan(s.standIn(columns))
-	if err == nil {
-		_, err = c.ask(s, s.route(positionsOf(s.subjects)), like, func(match string) string { return s.action(match, sets) })
+	if err != nil {
+		return err
 	}
-	return err
+	to, action := s.route(positionsOf(s.subjects)), func(match string) string { return s.action(match, sets) }
+	if !relocates {
+		_, err = c.ask(s, to, like, action)
+		return err
+	}
+	like.Access.Keys = anyKey
+	if _, err = c.ask(s, to, like, func(match string) string { return relocate.Allow(action(match)) }); err != nil {
+		return err
+	}
+	return c.Carrier.Carry(slices.Sorted(maps.Keys(to)))
 }

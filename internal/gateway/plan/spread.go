@@ -310,9 +310,6 @@ var errKeyedCall = sqlerr.Unsupported("Give its key as a constant or parameter, 
 
 // checkColumns makes sure that the client gets the columns that it was promised.
 func (b *builder) checkColumns(f fragment, want []Column) error {
-	if f.output.CountOnly {
-		return nil
-	}
 	got, err := b.describe(f.node)
 	if err == nil && !slices.EqualFunc(got[:len(got)-f.output.Hidden], want, func(a, b Column) bool { return a.Type == b.Type }) {
 		return sqlerr.Unsupported("Select single columns, or cast the result to text or jsonb.", "a result column would lose its type on the way between shards")

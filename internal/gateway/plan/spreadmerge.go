@@ -25,7 +25,7 @@ func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
 		choices = append(choices, q.Partition(q.Target))
 	}
 	p, ok := b.choosePartition(bound, slices.DeleteFunc(choices, func(p scope.Partition) bool {
-		return !p.Covers(q.Target) || slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool {
+		return !p.Covers(q.Target) || slices.ContainsFunc(b.unmovedKeys(bound), func(expr *pg.Node) bool {
 			c := bound.Columns[expr.GetColumnRef()]
 			return c == nil || !p.HoldsKey(c) || !storesUnchanged(c.Type, q.Target.Key().Type)
 		})
@@ -42,7 +42,7 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	key := b.matchedKey(bound)
 	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.matchesLoosely(bound, key) || merge.WithClause != nil ||
 		hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) || !b.keysCalls(bound, scope.Partition{}) ||
-		slices.ContainsFunc(b.assignedKeys(bound, q), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
+		slices.ContainsFunc(b.unmovedKeys(bound), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
 		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",
 			"this MERGE could store a row of %s on another shard than the one that it searched", q.Target.Relation.Name)
 	}

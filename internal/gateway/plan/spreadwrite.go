@@ -36,18 +36,23 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 		return b.try(node, b.writeCopies, b.insertGathered)
 	case kind == catalog.Reference:
 		return b.try(node, b.writeCopies, b.changeByKey)
-	case node.GetMergeStmt() != nil:
-		return b.try(node, b.mergeInPlace, b.mergeGathered)
-	case b.assignedKeys(bound, q) == nil && b.arbiters(q) != nil:
-		return b.try(node, b.insertGathered)
-	case b.assignedKeys(bound, q) == nil && insert != nil:
-		return b.try(node, b.insertInPlace, b.insertGathered)
-	case b.assignedKeys(bound, q) == nil:
-		return b.try(node, b.changeInPlace, b.changeByKey)
-	case insert != nil:
-		return fragment{}, sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row of %s to another shard", q.Target.Relation.Name)
+	case b.setsKey(bound, q):
+		return b.changeKeys(bound, b.distributedWrites(q))
 	}
-	return b.try(node, b.moveRows, b.keepShards)
+	return b.try(node, b.distributedWrites(q)...)
+}
+
+// distributedWrites returns the strategies for a write to a distributed table.
+func (b *builder) distributedWrites(q *scope.Query) []strategy {
+	switch {
+	case q.Write.GetMergeStmt() != nil:
+		return []strategy{b.mergeInPlace, b.mergeGathered}
+	case b.arbiters(q) != nil:
+		return []strategy{b.insertGathered}
+	case q.Write.GetInsertStmt() != nil:
+		return []strategy{b.insertInPlace, b.insertGathered}
+	}
+	return []strategy{b.changeInPlace, b.changeByKey}
 }
 
 // sourceOf returns an INSERT's query as a statement of its own.

@@ -31,7 +31,7 @@ error: UPDATE person SET best = 99 WHERE id = 1
 error: DELETE FROM post WHERE id = 20
 error: DELETE FROM person WHERE id = 9
 error: DELETE FROM post WHERE id = 1
-refused: UPDATE post SET id = 200 WHERE id = 20
+UPDATE post SET id = 200 WHERE id = 20
 UPDATE post SET id = id + 100 WHERE id BETWEEN 30 AND 36
 UPDATE person SET nick = 'Renamed' WHERE id = 2
 UPDATE person SET nick = 'RENAMED' WHERE id = 2

@@ -96,5 +96,5 @@ UPDATE band SET k = 5, live = true WHERE k + 0 = 5 RETURNING *
 UPDATE band SET k = coalesce(NULL, k), live = NULL
 UPDATE band SET (k, live) = ($1, false) WHERE k + 0 = $1 with 6
 DELETE FROM gig
-refused: UPDATE band SET k = k + 100
+UPDATE band SET k = k + 100
 TABLE band

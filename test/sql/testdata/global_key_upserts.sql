@@ -26,7 +26,7 @@ SELECT setval('fan_id_seq', 1)
 INSERT INTO fan (club) VALUES (11) ON CONFLICT DO NOTHING
 SELECT setval('fan_id_seq', 400)
 INSERT INTO fan VALUES (4, 4, 'all', 'set') ON CONFLICT (id) DO UPDATE SET club = excluded.club, email = excluded.email, card = excluded.card RETURNING *
-refused: INSERT INTO fan SELECT g, 13 - g FROM generate_series(1, 12) g ON CONFLICT (id) DO UPDATE SET club = excluded.club
+INSERT INTO fan SELECT g, 13 - g FROM generate_series(1, 12) g ON CONFLICT (id) DO UPDATE SET club = excluded.club
 WITH made AS (INSERT INTO fan (club, card) VALUES (5, 'c6'), (6, 'made') ON CONFLICT (card) DO NOTHING RETURNING id) SELECT id FROM made UNION SELECT id FROM fan WHERE card = 'c6'
 INSERT INTO fan (id, club, card) SELECT id + 1000, club + 1, card FROM fan WHERE card IS NOT NULL ON CONFLICT (card) DO UPDATE SET visits = fan.visits + 1
 BEGIN ISOLATION LEVEL READ COMMITTED

@@ -22,7 +22,7 @@ REVOKE ALL ON till FROM teller
 GRANT SELECT, UPDATE ON till TO teller
 SET ROLE teller
 UPDATE till SET k = k * 1, cash = 7 WHERE cash > 0
-refused: UPDATE till SET k = k + 1
+UPDATE till SET k = k + 1
 RESET ROLE
 TABLE till
 

@@ -27,7 +27,7 @@ error: INSERT INTO t VALUES (30, 1, 'a', now(), 5)
 INSERT INTO t (k, v) VALUES (1, 1), (2, 2), (14, 3) ON CONFLICT (k) DO UPDATE SET k = excluded.k, v = t.v + excluded.v RETURNING k, v
 INSERT INTO t (k) VALUES (1), (15), (2), (16) ON CONFLICT DO NOTHING RETURNING k
 INSERT INTO t (k) VALUES (1), (2) ON CONFLICT (k) DO UPDATE SET v = (SELECT count(*) FROM u)
-refused: INSERT INTO t (k) VALUES (1), (2), (3), (4) ON CONFLICT (k) DO UPDATE SET k = t.k + 100
+INSERT INTO t (k) VALUES (1), (2), (3), (4) ON CONFLICT (k) DO UPDATE SET k = t.k + 100
 ordered: INSERT INTO t (s, k) VALUES ('a', 501), ('''', -502), (NULL, '503'), ('),(', $1), ($2, 505.5), ('f'::text, '507'::bigint), ('g', 508::int), ('h', 509) RETURNING k, s, made = now() with 504|e
 ordered: INSERT INTO u VALUES (601, 1), (602, 1), (603, 1), (604, 1), (605, 1), (606, 1), (607, 1), (608, 1) RETURNING k
 error: INSERT INTO u VALUES (601, 2), (602, 2), (603, 2), (604, 2), (605, 2), (606, 2), (607, 2), (608, 'x')
@@ -135,7 +135,7 @@ DELETE FROM small
 ROLLBACK
 CREATE TABLE child (k int REFERENCES t ON DELETE CASCADE)
 sluice: SELECT create_distributed_table('child', 'k')
-refused: UPDATE t SET k = k + 100000
+UPDATE t SET k = k + 100000
 
 CREATE TABLE spans (k int, length interval hour)
 INSERT INTO spans VALUES (1, '1')

@@ -11,8 +11,6 @@ type Output struct {
 	Hidden int
 	// Offset and Limit, if set, apply to the combined rows. They are integers, and NULL means none.
 	Offset, Limit *Value
-	// CountOnly says that the rows only stand for changed rows, and that the client gets just their number.
-	CountOnly bool
 	// CopyOut is set if the step is a COPY TO STDOUT, whose header and trailer the client must get only once.
 	CopyOut *CopyFormat
 	// Encode is set if the step is a SELECT whose rows the client must get as COPY data. Ask

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// RelocationMark, in a statement's text, tells a shard that the gateway will fetch the rows which it gives other shards' keys.
+// A client that writes it gains nothing: a transaction with such a row left cannot commit.
+const RelocationMark = "/* sluice relocates */"
+
+// CannotRelocate returns the refusal for an obstacle.
+func CannotRelocate(r *Relation, why string) *sqlerr.Error {
+	return sqlerr.Unsupported("Insert the new row and delete the old one, in one transaction.", "cannot move a row of %s to another shard, since %s", r.Name, why)
+}
+
+// RelocationObstacle says why rows of r cannot change shards in an update of these columns, or returns "".
+// The update runs on a row's old shard, and so do the cascades to the rows that must go with it.
+func (c *Catalog) RelocationObstacle(r *Relation, assigned []string) string {
+	return c.relocationObstacle(r, routine.Table{Assigned: assigned}, map[*Relation]bool{})
+}
+
+func (c *Catalog) relocationObstacle(r *Relation, write routine.Table, above map[*Relation]bool) (why string) {
+	if why = c.ownRelocationObstacle(r, write); why != "" || above[r] {
+		return why
+	}
+	above[r] = true
+	defer delete(above, r)
+	for _, oid := range r.heirs {
+		if why = c.relocationObstacle(c.relationByOID[oid], write, above); why != "" {
+			return why
+		}
+	}
+	for _, child := range c.relations {
+		for _, k := range child.ForeignKeys {
+			if follows := k.Parent == r.OID && k.Acts(Update) && child.CrossingOf(k.Name) == nil; !follows {
+				continue
+			}
+			if why = c.relocationObstacle(child, routine.Table{Assigned: k.Columns}, above); why != "" {
+				return why
+			}
+		}
+	}
+	return ""
+}
+
+func (c *Catalog) ownRelocationObstacle(r *Relation, write routine.Table) string {
+	for _, t := range r.Triggers {
+		switch {
+		case t.Always && t.On&(Insert|Delete) != 0:
+			return "trigger " + t.Name + " fires for replicas, and would take the move for a DELETE and an INSERT"
+		case t.On&Update != 0 && c.roams(t.Function):
+			return "trigger " + t.Name + " uses the rows of one shard"
+		}
+	}
+	isLocal := func(oid uint32) bool { return c.relationByOID[oid] != nil && c.relationByOID[oid].Kind != Reference }
+	switch {
+	case r.Through != nil:
+		return "the statement names the view " + r.Through.Name
+	case r.Rules:
+		return r.Name + " has rules"
+	case r.ForcesPolicies:
+		return r.Name + " forces row security on its owner"
+	case r.ReadsRoam || slices.ContainsFunc(r.Reads, isLocal) || slices.ContainsFunc(r.Computes, c.roams):
+		return "a policy or check of " + r.Name + " reads the rows of one shard"
+	case c.changesAny(r, r.PartitionKey, write):
+		return "it might move to another partition of " + r.Name + " as well"
+	}
+	return ""
+}

@@ -1,0 +1,197 @@
+-- Rows that an update gives the shard key of another shard; see package relocate. They wait among the notes of
+-- 4_global_keys.sql, so that none can be left at the commit. They are first leaving, and then evicted.
+
+CREATE FUNCTION pg_sluice.leaving() RETURNS bigint LANGUAGE sql STABLE RETURN -2 * pg_sluice.round();
+CREATE FUNCTION pg_sluice.evicted() RETURNS bigint LANGUAGE sql STABLE RETURN pg_sluice.leaving() - 1;
+
+-- A row's own bytes, which mean nothing on another shard: byteasend returns its argument as it is.
+CREATE FUNCTION pg_sluice.row_image(record) RETURNS bytea LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
+CREATE FUNCTION pg_sluice.imaged_row(image bytea, sample anyelement) RETURNS anyelement LANGUAGE internal STABLE AS 'byteasend';
+
+-- Hands typed rows to a statement that runs as their table's owner.
+CREATE FUNCTION sluice.offered_rows(offer integer, sample anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY EXECUTE pg_catalog.format('FETCH ALL FROM "sluice offer %s"', offer);
+  EXECUTE pg_catalog.format('CLOSE "sluice offer %s"', offer);
+END $$;
+
+CREATE FUNCTION sluice.offer_rows(offer integer, rows anyarray, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  offered refcursor := 'sluice offer ' || offer;
+BEGIN
+  PERFORM sluice.authorize(token);
+  OPEN offered NO SCROLL FOR EXECUTE 'SELECT * FROM unnest($1)' USING rows;
+END $$;
+
+-- The condition of a table's first trigger. It notes a row that has to leave, and is true unless an eviction is queued already.
+CREATE FUNCTION pg_sluice.leaves(target oid, place tid, image bytea, old_key anyelement, new_key anyelement) RETURNS boolean LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
+DECLARE
+  own CONSTANT xid8 := pg_current_xact_id();
+  hash CONSTANT bigint := sluice.key_hash(new_key);
+  stack text;
+  first boolean;
+BEGIN
+  IF sluice.shard_of_hash(hash) = sluice.own_shard() THEN
+    RETURN false;
+  END IF;
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF strpos(stack, :RELOCATION_MARK) = 0 AND strpos(sluice.backend_query(), :RELOCATION_MARK) = 0 THEN
+    PERFORM sluice.reject_misplaced((SELECT relname FROM pg_class WHERE oid = target));
+  END IF;
+  IF pg_sluice.round() IS NULL THEN
+    PERFORM pg_sluice.open_round();
+  END IF;
+  first := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() AND guards);
+  INSERT INTO sluice.key_notes (xid, round, guards, noted, key, owner, shown, subject)
+    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[place::text, sluice.key_hash(old_key)::text]);
+  RETURN first;
+END $$;
+
+-- Takes the noted rows out of their tables, and fires nothing but the triggers of global keys. PostgreSQL checks no foreign
+-- key of a row that has gone, which here would miss the new parent. It still runs the actions of those that refer to it.
+CREATE FUNCTION pg_sluice.evict() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off
+  SET enable_seqscan = off SET session_replication_role = replica SET row_security = off AS $$
+DECLARE
+  own CONSTANT xid8 := pg_current_xact_id();
+  batch record;
+BEGIN
+  FOR batch IN WITH taken AS (DELETE FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() RETURNING *),
+    kept AS (INSERT INTO sluice.key_notes SELECT xid, pg_sluice.evicted(), guards, noted, key, digest, owner, change, shown, subject FROM taken WHERE key IS NOT NULL)
+    SELECT key::oid::regclass AS target, array_agg(subject[1]) AS places
+    FROM (SELECT key, subject, row_number() OVER () / 10000 AS part FROM taken WHERE key IS NOT NULL) numbered GROUP BY key, part
+  LOOP
+    IF cardinality(batch.places) <> cardinality(pg_sluice.as_owner(batch.target, format('WITH gone AS (
+        DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.tid[]) RETURNING NULL) SELECT ARRAY(TABLE gone)', batch.target),
+      batch.places, 'pg_catalog, pg_temp')) THEN
+      RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('a row of %s was changed again while it moved to another shard', batch.target),
+        HINT = 'Change the shard key in a statement of its own.';
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+-- The tables that the statement has evicted rows from, parents before the children that followed them.
+CREATE FUNCTION sluice.evicted_tables(token bytea) RETURNS TABLE (schema name, relation name)
+  LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN QUERY SELECT nspname, relname
+    FROM (SELECT key::oid, min(noted) FROM sluice.key_notes WHERE xid = pg_current_xact_id_if_assigned() AND round = pg_sluice.evicted() GROUP BY key) first
+    JOIN pg_class c ON c.oid = key JOIN pg_namespace n ON n.oid = relnamespace ORDER BY min;
+END $$;
+
+-- Returns one table's, with the hashes of their old and new keys. Spelling is SQL for the text of a row r. Nulls say that there is no more room.
+CREATE FUNCTION sluice.take_evicted(name text, spelling text, room bigint, token bytea) RETURNS TABLE (old_hash text, new_hash bigint, line text)
+  LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' AS $$
+DECLARE
+  target CONSTANT regclass := name;
+  sample CONSTANT text := (SELECT 'NULL::' || reltype::regtype FROM pg_class WHERE oid = target);
+  batch record;
+  lines text[];
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR batch IN WITH taken AS (
+      DELETE FROM sluice.key_notes WHERE xid = pg_current_xact_id() AND round = pg_sluice.evicted() AND (key = target::oid::text) IS NOT FALSE RETURNING *)
+    SELECT array_agg(subject[2]) AS sources, array_agg(owner) AS owners, array_agg(decode(shown, 'base64')) AS images
+    FROM (SELECT *, row_number() OVER () / 200 AS part FROM taken WHERE key IS NOT NULL) numbered GROUP BY part
+  LOOP
+    EXECUTE format('SELECT sluice.offer_rows(0, ARRAY(SELECT pg_sluice.imaged_row(image, %s) FROM unnest($1) image), $2)', sample) USING batch.images, token;
+    lines := pg_sluice.as_owner(target, format('SELECT ARRAY(SELECT pg_catalog.concat(%s) FROM (SELECT sluice.offered_rows(0, %s)) AS offered (r))', spelling, sample),
+      NULL, 'pg_catalog, pg_temp');
+    room := room - (SELECT sum(octet_length(l)) FROM unnest(lines) l);
+    IF room < 0 THEN
+      RETURN NEXT;
+      RETURN;
+    END IF;
+    RETURN QUERY SELECT * FROM unnest(batch.sources, batch.owners, lines);
+  END LOOP;
+END $$;
+
+-- Stores the rows of offers 1, 2 and so on in these tables.
+-- Those of one owner take one statement, so that foreign keys are checked when all have arrived.
+-- Checks and indexes run their owner's code, which must not depend on the caller's path.
+CREATE FUNCTION sluice.store_evicted(tables jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED
+  SET session_replication_role = replica SET row_security = off SET sluice.arriving = on AS $$
+DECLARE
+  owned record;
+  message text; schema text; relation text; violated text;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR owned IN SELECT min(c.oid)::regclass AS target, string_agg(format('t%s AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE
+      SELECT %3$s FROM sluice.offered_rows(%1$s, NULL::%4$s))', n, c.oid::regclass, columns, reltype::regtype), ', ') AS inserts
+    FROM jsonb_array_elements_text(tables) WITH ORDINALITY AS given (name, n) JOIN pg_class c ON c.oid = name::regclass,
+      LATERAL (SELECT string_agg(quote_ident(attname), ', ') AS columns FROM pg_attribute
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') stored
+    GROUP BY relowner ORDER BY min(n)
+  LOOP
+    PERFORM pg_sluice.as_owner(owned.target, 'WITH ' || owned.inserts || ' SELECT NULL', NULL, sluice.usual_path(owned.target) || ', pg_temp');
+  END LOOP;
+EXCEPTION WHEN unique_violation OR exclusion_violation OR foreign_key_violation THEN
+  GET STACKED DIAGNOSTICS message = MESSAGE_TEXT, schema = SCHEMA_NAME, relation = TABLE_NAME, violated = CONSTRAINT_NAME;
+  IF relation = '' OR pg_sluice.shows(format('%I.%I', schema, relation)::regclass) THEN
+    RAISE;
+  END IF;
+  RAISE USING ERRCODE = SQLSTATE, MESSAGE = message, SCHEMA = schema, TABLE = relation, CONSTRAINT = violated;
+END $$;
+
+-- The replication role that keeps users' triggers from an arriving row turns foreign keys off too. So each has a second check, for that role.
+-- PostgreSQL tells its own triggers by their function's OID.
+CREATE FUNCTION pg_sluice.check_parent() RETURNS trigger LANGUAGE internal AS 'RI_FKey_check_ins';
+
+-- The condition of that check, which follows the first when that is muted or disabled.
+CREATE FUNCTION pg_sluice.arrives(first oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN sluice.backend_setting('sluice.arriving', true) = 'on' AND (SELECT tgqual IS NULL AND tgenabled = 'O' FROM pg_trigger WHERE oid = first);
+END $$;
+
+CREATE FUNCTION pg_sluice.add_relocation_trigger(target regclass, name name, event text, condition text, first pg_trigger) RETURNS void
+  LANGUAGE plpgsql SET session_replication_role = replica AS $$
+DECLARE
+  made oid;
+BEGIN
+  EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION pg_sluice.%I()',
+    name, event, target, condition, CASE WHEN first.oid IS NULL THEN 'evict' ELSE 'check_parent' END);
+  UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
+  -- It must not stand in the way of ALTER COLUMN.
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
+  IF first.oid IS NOT NULL THEN
+    UPDATE pg_trigger SET (tgenabled, tgconstraint, tgconstrrelid, tgconstrindid, tgdeferrable, tginitdeferred)
+      = ('R', first.tgconstraint, first.tgconstrrelid, first.tgconstrindid, first.tgdeferrable, first.tginitdeferred) WHERE oid = made;
+    INSERT INTO pg_depend VALUES ('pg_trigger'::regclass, made, 0, 'pg_trigger'::regclass, first.oid, 0, 'a');
+  END IF;
+  -- This makes the backend read the table's triggers again.
+  UPDATE pg_class SET relname = relname WHERE oid = target;
+END $$;
+
+-- Gives each distributed table those triggers. Their names say all that they depend on, and sort before any other.
+-- Only a BEFORE trigger changes a key that no statement names, so other tables' updates hardly pay for them.
+CREATE FUNCTION sluice.watch_shard_keys() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  t record;
+BEGIN
+  FOR t IN WITH leaves AS MATERIALIZED (
+      SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19) AS unnamed
+      FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r'
+    ), wanted AS (
+      SELECT relation, concat_ws(' ', ' sluice leaves', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
+      UNION ALL SELECT relation, concat_ws(' ', ' sluice arrives', r.oid, tgconstrindid, tgdeferrable, tginitdeferred)::name, NULL, NULL, NULL, r
+      FROM leaves JOIN pg_trigger r ON tgrelid = relation AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
+    ), present AS (
+      SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid IN ('pg_sluice.evict'::regproc, 'pg_sluice.check_parent'::regproc)
+    ) SELECT relation, tgname, attname, atttypid, unnamed, first, oid FROM wanted FULL JOIN present USING (relation, tgname)
+    WHERE wanted.relation IS NULL OR oid IS NULL
+  LOOP
+    IF t.oid IS NOT NULL THEN
+      PERFORM pg_sluice.drop_trigger(t.oid);
+    ELSIF t.attname IS NULL THEN
+      PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, 'INSERT', format('pg_sluice.arrives(%L)', (t.first).oid), t.first);
+    ELSE
+      PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, CASE WHEN t.unnamed THEN 'UPDATE' ELSE format('UPDATE OF %I', t.attname) END,
+        format('CASE WHEN pg_catalog.record_image_ne(ROW(OLD.%I), ROW(NEW.%1$I))
+          THEN pg_sluice.leaves(NEW.tableoid, NEW.ctid, pg_sluice.row_image(NEW.*), %2$s(OLD.%1$I), %2$s(NEW.%1$I)) END',
+          t.attname, CASE WHEN (sluice.base_type(t.atttypid, -1)).is_enum THEN 'sluice.enum_label' END), NULL);
+    END IF;
+  END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.watch_shard_keys FROM PUBLIC;
