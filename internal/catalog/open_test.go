@@ -51,6 +51,7 @@ var reasons = map[string]string{
 	"nextval":                    "it checks the caller's rights on the identity's table",
 	"place_function":             "it checks that the caller owns the function",
 	"place_table":                "it checks that the caller owns the table",
+	"additive_columns":           "pg_seclabel shows the same",
 	"label_additive":             "it checks that the caller owns the table",
 	"restore_increment":          "it checks that the caller owns the sequence",
 	"prepared_xacts":             "it hides the transactions' names",

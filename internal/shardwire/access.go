@@ -59,6 +59,11 @@ type Access struct {
 // LocksTables reports whether a's Locks are on whole tables.
 func (a *Access) LocksTables() bool { return a.Mode.OnTable() }
 
+// MayRead reports whether a may read the one row that another names.
+func (a *Access) MayRead(named *Access) bool {
+	return !a.Proved() || a.Reads.Meets(named.Reads) && a.Keys.Overlaps(named.Keys) && (!a.Pointed() || !a.Row.Differs(named.Row))
+}
+
 // ColumnValues confines some rows: in each column of which it lists values, each row has one of those.
 // A value is named as the Row of a key with only that column.
 type ColumnValues []Row
@@ -93,6 +98,12 @@ func (r Row) Key() UniqueKey { return UniqueKey(r & (1<<uniqueKeyBits - 1)) }
 
 // Differs reports whether r and other, if they are of one table, are surely two rows.
 func (r Row) Differs(other Row) bool { return r != other && r.Key() == other.Key() && r.Key() != 0 }
+
+// Slot returns r's place in a table of 2^bits.
+func (r Row) Slot(bits int) int { return int(uint64(r) * 0x9e3779b97f4a7c15 >> (64 - bits)) }
+
+// Heat says how often a row is taken: 0 up to about once a second, and one more for each fourfold rate.
+type Heat byte
 
 // MaxKeys is the most key hashes that Keys lists.
 const MaxKeys = 256

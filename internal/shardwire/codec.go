@@ -24,7 +24,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
-	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since)
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since, r.View.Tried)
 	b = appendBeat(appendNumbers(b, r.View.Pinned, bit(r.AwaitsBeat)), r.Beat)
 	b = appendAttempt(b, r.Attempt)
 	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
@@ -68,6 +68,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.Floor = d.timestamp()
 	r.View.Sure = d.timestamp()
 	r.View.Since = d.timestamp()
+	r.View.Tried = d.timestamp()
 	r.View.Pinned, r.AwaitsBeat, r.Beat = d.number(), d.number() != 0, d.beat()
 	r.Attempt = d.attempt()
 	r.Guard.Session, r.Guard.Seq = d.number(), d.number()
@@ -161,8 +162,8 @@ func (d *decoder) tables(texts link.Heard) Tables {
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
-func (m *Done) bits() [8]*bool {
-	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short, &m.MetHolder}
+func (m *Done) bits() [9]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short, &m.MetHolder, &m.Skimmed}
 }
 
 // Append implements link.Message.
@@ -173,7 +174,7 @@ func (m *Done) Append(b []byte) []byte {
 	for _, micros := range &m.Stay {
 		b = appendNumbers(b, uint64(micros))
 	}
-	b = appendTableLocks(b, m.TableLocks)
+	b = appendTableLocks(appendNumbers(b, uint64(m.Hottest), uint64(m.Heat)), m.TableLocks)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
 
@@ -204,7 +205,7 @@ func (m *Done) Decode(payload []byte) error {
 		Beat: beat, Stands: stands,
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Stay: d.stay(), TableLocks: d.tableLocks(),
+		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Stay: d.stay(), Hottest: Row(d.number()), Heat: Heat(d.number()), TableLocks: d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

@@ -124,6 +124,13 @@
 //  3. The home commits at exactly that timestamp. If a reader has waited too long and passed it, the
 //     answer is Behind, with a new vote, and the gateway goes back to step 2.
 //
+// # Additions
+//
+// A statement that Adds may be tried: it is sent as Owed, with Native and Release. It then sees only whether its row exists,
+// so others' additions never put it Behind. If it finds none it is Behind and Missed, and has to run as any other. The attempt pays by sending it again on a native branch, under Late with Tried.
+// That fails with Conflict if a commit has named the row for anything but an addition since. A payment may come with Prepare or
+// Commit, and is then Impatient if there are several branches. With Keep its Floor covers the row's holders, those that added too.
+//
 // # Deadlocks
 //
 // When a Request begins to wait for another branch, the node sends a Probe on that branch's stream,

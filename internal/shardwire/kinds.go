@@ -52,12 +52,19 @@ const (
 	Pointed Grip = 1 << iota
 	// LocksRow waits for the row's exclusive lock, and holds that if it finds the row.
 	LocksRow
+	// Adds only adds to the row's additive columns, so its result depends on nothing but the row's existence.
+	Adds
+	// Owed marks the trial or the payment of such an addition. It need not see others' additions.
+	Owed
 	// Pinned depends on nothing but a row that it has locked.
 	Pinned = Pointed | LocksRow
 )
 
 // Pointed reports whether a stays on its Row.
 func (a *Access) Pointed() bool { return a.Grip&Pointed != 0 }
+
+// Owed reports whether a is that of a trial or a payment.
+func (a *Access) Owed() bool { return a.Grip&Owed != 0 }
 
 // Waits has the ways in which a statement waits for more or less than its sets of tables tell.
 type Waits byte

@@ -94,6 +94,9 @@ type Done struct {
 	// Row is what was fought over: a Conflict's row, lock or place in a full queue or, on success, the most
 	// wanted row that the branch had to wait for. A rerun can queue for it first.
 	Row Row
+	// Hottest is the row with the most Heat among those that the branch has taken, if any has some.
+	Hottest Row
+	Heat    Heat
 	// Clock is the shard's clock, and Schema its schema version, or zero while that is changing.
 	Clock  timestamp.Timestamp
 	Schema uint64
@@ -106,6 +109,7 @@ type Done struct {
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp
 	// HeldAt, unless zero, is a time at which the branch had its statements' weak locks. It follows those tables' earlier lockers.
+	// After a trial it follows the row's earlier holders too.
 	HeldAt timestamp.Timestamp
 	// Unlocked, unless zero, is a time above the snapshot at which a table that the statements read was closed to readers, before they began.
 	Unlocked timestamp.Timestamp
@@ -124,9 +128,12 @@ type Done struct {
 	// Missed says that a statement which Pins found no row, and so is not exempt.
 	Missed bool
 	// Recent says that a statement under Late may have seen a commit later than View.Sure.
+	// With a payment's Conflict it says that another has taken the row since the trial.
 	Recent bool
 	// MetHolder stands in for Floor in a Joint Request. A read, or an insert with no snapshot, may have waited for a commit after its Clock.
 	MetHolder bool
+	// Skimmed says that some of the Turns were left out.
+	Skimmed bool
 	// Short says that the branch keeps a backend, and that the shard has few left.
 	Short bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.

@@ -38,7 +38,7 @@ type Request struct {
 	LockTimeout time.Duration
 	View        View
 	Flags       Flags
-	// Turns are taken in ascending order, and then the statements' own in their order, before anything runs.
+	// Turns are taken in ascending order, those with a backlog last, and then the statements' own in their order, before anything runs.
 	Turns      []Row
 	Statements []Statement
 	Then       Then
@@ -95,6 +95,8 @@ type View struct {
 	// Since, for a step of a statement whose other steps read tables, is the snapshot that they see. The step fails
 	// if a later commit has held a lock on the whole of a table that it changes or locks, or if the primary is newer.
 	Since timestamp.Timestamp
+	// Tried, under Late, marks a payment. It is Done.HeldAt of the first of its statements' trials, and At is then the attempt's snapshot, if any.
+	Tried timestamp.Timestamp
 	// Pinned, under Latest, is the tick of a snapshot that the attempt keeps although this Request does not use it, or zero.
 	Pinned uint64
 	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
@@ -152,7 +154,7 @@ const (
 )
 
 // Flags qualify a Request. Those marked "first" count in the Request with a stream's first statements.
-type Flags uint32
+type Flags uint64
 
 const (
 	// ReadOnly (first) begins the backend's transaction READ ONLY.
@@ -226,6 +228,10 @@ const (
 	Reserves
 	// Restarts, under Exact or Movable, makes an imported branch of a native one that has only taken advisory locks. It keeps those.
 	Restarts
+	// Impatient fails with Conflict after a second's wait for a lock, since the attempt's other shards are prepared meanwhile.
+	Impatient
+	// Skims leaves out those of the Turns that have a backlog, since the attempt has more to take on other shards.
+	Skims
 )
 
 // Has reports whether any of the given flags is set.
@@ -290,8 +296,11 @@ func (s *Statement) Blind() bool { return s.Access.Blind() || s.Options&Describe
 
 // Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
 func (s *Statement) Pins() bool {
-	return s.Changes() && s.Access.Grip == Pinned && s.Access.Proved() && !s.Access.Blind() && s.Access.Row != 0
+	return s.Changes() && s.Access.Grip&Pinned == Pinned && s.Access.Proved() && !s.Access.Blind() && s.Access.Row != 0
 }
+
+// Adds reports whether s only adds to additive columns of the row that it Pins.
+func (s *Statement) Adds() bool { return s.Access.Grip&Adds != 0 && s.Pins() }
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
 func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode() }
@@ -329,6 +338,14 @@ func (r *Request) Changes() bool {
 	}
 	return false
 }
+
+// Tries reports whether r's statements are additions that are to be rolled back.
+func (r *Request) Tries() bool {
+	return len(r.Statements) > 0 && r.Statements[0].Access.Owed() && !r.Pays()
+}
+
+// Pays reports whether r's statements are additions that have been tried.
+func (r *Request) Pays() bool { return !r.View.Tried.IsZero() }
 
 // Rewinds reports whether r begins with ROLLBACK TO SAVEPOINT.
 func (r *Request) Rewinds() bool {

@@ -70,6 +70,7 @@ func (w *world) checkHistory() {
 		for _, try := range txn.tries {
 			w.checkEffects(t, try)
 			w.checkRevealed(t, try)
+			w.checkDebts(try)
 		}
 	}
 	if w.violatesOnly(terms, ticks, thrift) {
@@ -154,7 +155,7 @@ func (w *world) checkEffects(t *truth, try *try) {
 			w.broke(atomicity, "%s has committed without one of its statements", try)
 		}
 		for _, r := range try.results {
-			if r.op.verb != read && try.ran[r.op] != r {
+			if r.op.verb != read && try.ran[r.op] != r.applied() {
 				w.broke(atomicity, "%s was given a result of %v that it did not commit", try, r.op)
 			}
 		}

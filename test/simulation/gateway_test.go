@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -23,6 +24,7 @@ type gateway struct {
 	beats    *beater
 	schema   uint64
 	sessions []*session
+	hotRows  debt.HotRows
 }
 
 func (w *world) newGateway() *gateway {
@@ -72,6 +74,7 @@ func (e env) Oracle() (uint64, bool) {
 	return e.gateway.beats.asker.Latest().Beat.Tick, e.holder.pauses > 0
 }
 func (e env) Replayable() bool         { return !e.exposed }
+func (e env) HotRows() *debt.HotRows   { return &e.gateway.hotRows }
 func (e env) Wake(bool)                { e.wake() }
 func (env) Committed(int)              {}
 func (e env) Unknown(why string) error { return shards.UnknownOutcome(e.core.ID().ID, why) }

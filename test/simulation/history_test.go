@@ -77,6 +77,9 @@ type result struct {
 	planned, altered uint64
 	// fetched says that it comes from a cursor, which was opened before the results ahead of it.
 	fetched bool
+	// trial says that it is an addition which found its row and was rolled back, and named that its shard knew the row. ranAt is its moment.
+	trial, named bool
+	ranAt        int
 }
 
 type grant struct {

@@ -178,7 +178,9 @@ func (b *branch) runStatement(position int) (f *core.Failure) {
 		f = sqlFailure("25P02", "current transaction is aborted")
 	case len(s.Bind) > 0:
 		r.op = b.opOf(s)
-		f = b.execute(r, bound)
+		if f = b.execute(r, bound); f == nil {
+			b.noteTrial(r, s)
+		}
 	case s.SQL == "SELECT":
 		b.takeSnapshot()
 		bound()

@@ -44,6 +44,8 @@ type op struct {
 	joined, unproved, large bool
 	// step is one of several in its statement, for which the planner names no row.
 	step bool
+	// adds marks an update that only adds to a declared column, and draws an insert that calls nextval.
+	adds, draws bool
 	// parent reads the account that an insert's foreign key names.
 	parent *op
 }
@@ -139,6 +141,8 @@ func (o *op) access() shardwire.Access {
 
 func (o *op) statement() attempt.Statement {
 	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
+	s.Access.Grip |= shardwire.If(o.adds, shardwire.Adds)
+	s.Access.Sequences |= shardwire.If(o.draws, shardwire.Draws)
 	switch {
 	case o.verb == read, o.verb == callCode && s.Access.Writes.With(s.Access.Locks) == "" && !o.locksInCode():
 		s.Effect = shardwire.Reads

@@ -16,6 +16,7 @@ type order struct {
 	moments []*point
 	commits map[*try]*point
 	points  []*point
+	gaps    []gap
 }
 
 // point is a commit, a snapshot or a moment.
@@ -77,6 +78,7 @@ func (w *world) checkOrder(t *truth) {
 			return
 		}
 	}
+	o.checkGaps()
 }
 
 func (o *order) addCommit(t *try) {
@@ -100,6 +102,10 @@ func (o *order) observe(snapshot *point, r *result, rows []rowID, by check) {
 			o.commits[seen[i].by].before(snapshot, by)
 			later = later[slices.Index(later, seen[i]):]
 			later = slices.DeleteFunc(slices.Clone(later), func(w *write) bool { return w.by == seen[i].by })
+			if r.trial {
+				o.avoidGaps(snapshot, later, by)
+				continue
+			}
 		}
 		if len(later) > 0 && later[0].by == nil {
 			o.world.broke(snapshots, "%s does not see %v, which was always there", r.by, row)
@@ -261,7 +267,7 @@ func (o *order) addLockRule(t *try, tries []*try) {
 	for _, parts := range t.statements() {
 		var taken []*point
 		for _, r := range parts {
-			known := slices.Clip(holders)
+			known := slices.Concat(holders, o.creditors(t, r, tries))
 			for _, part := range r.flat() {
 				lockers := o.earlierLockers(part, tries)
 				known, taken = append(known, lockers...), append(taken, lockers...)
@@ -351,12 +357,12 @@ func (o *order) checkOwnWrites(t *try) {
 				if slices.Contains(t.undone, r.op) { // it may see a later one, which is gone too
 					sees = slices.ContainsFunc(part.saw, func(w *write) bool { return w.row == mine.row && w.by == t })
 				}
-				if latest && looked && !sees && !r.fetched {
+				if latest && looked && !sees && !r.fetched && !r.trial {
 					o.world.broke(snapshots, "%s does not see its own write of %v", t, mine.row)
 				}
 			}
 			if !slices.Contains(t.undone, r.op) {
-				own = append(own, part.wrote...)
+				own = append(own, part.applied().wrote...)
 			}
 		}
 	}

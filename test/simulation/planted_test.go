@@ -27,11 +27,13 @@ const (
 	alwaysPlanted = 2
 )
 
-var plantedBugs = []struct {
+type plantedBug struct {
 	name     string
 	caughtBy check
 	edit
-}{
+}
+
+var plantedBugs = []plantedBug{
 	{"a branch that only holds locks stays out of the commit", lockRule,
 		edit{coreDir + "branch.go", "|| t.work.HoldsLocks() ||", "||"}},
 	{"a replay begins after a statement that had no result", atomicity,
@@ -267,16 +269,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if slices.Contains(needDirection, bug.name) {
 				tests = "TestDirectedSchedules"
 			}
-			output, _ := bug.simulate(t, tests, "-schedules", "50000", "-until", string(bug.caughtBy))
-			for line := range strings.Lines(output) {
-				if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
-					t.Log(strings.TrimSpace(line))
-					return
-				}
-			}
-			t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)
+			bug.wantCaught(t, tests)
 		})
 	}
+}
+
+func (bug plantedBug) wantCaught(t *testing.T, tests string) {
+	output, _ := bug.simulate(t, tests, "-schedules", "50000", "-until", string(bug.caughtBy))
+	for line := range strings.Lines(output) {
+		if strings.Contains(line, " breaks "+string(bug.caughtBy)+":") {
+			t.Log(strings.TrimSpace(line))
+			return
+		}
+	}
+	t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)
 }
 
 // No schedule has enough commits to fill the ledger's list of recent ones, after which it goes by its index.
@@ -285,7 +291,7 @@ func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
 	if shortLog.source(t); !*long {
 		t.Skip("runs with -long")
 	}
-	if output, err := shortLog.simulate(t, "SchedulesKeep", "-schedules", flag.Lookup("schedules").Value.String()); err != nil {
+	if output, err := shortLog.simulate(t, "(Schedules|Additions)Keep", "-schedules", flag.Lookup("schedules").Value.String()); err != nil {
 		t.Error(output)
 	}
 }

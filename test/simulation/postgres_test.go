@@ -52,10 +52,10 @@ const all = -1
 type write struct {
 	row rowID
 	// by is nil for the rows that a schedule starts with, and for fences.
-	by      *try
-	deletes bool
-	outcome *commit.Outcome
-	alters  table
+	by            *try
+	deletes, adds bool
+	outcome       *commit.Outcome
+	alters        table
 }
 
 type version struct {

@@ -89,6 +89,9 @@ func (s *session) attempt(txn *transaction) error {
 	if err := s.announce(nil); err != nil {
 		return s.abort(err)
 	}
+	if err := cmp.Or(s.operate(s.core.PayAhead), s.core.Result()); err != nil {
+		return s.abort(err)
+	}
 	if err := cmp.Or(s.operate(s.core.Commit), s.core.Result()); err != nil {
 		return s.abort(err)
 	}

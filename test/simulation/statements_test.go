@@ -227,7 +227,7 @@ func (b *branch) change(r *result, v version) *core.Failure {
 	}
 	b.grant(r, l)
 	if r.op.verb != lockRows {
-		b.put(r, &write{row: v.row, by: r.by, deletes: r.op.verb == remove})
+		b.put(r, &write{row: v.row, by: r.by, deletes: r.op.verb == remove, adds: r.op.adds})
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type shape struct {
 	beatless float64
 	// serializable is the chance that a transaction is, unless it is at READ COMMITTED.
 	serializable float64
+	// additive is the chance that an update only adds to a declared column.
+	additive float64
 	// calm has no faults, no long delays and backends to spare.
 	calm      bool
 	levels    []attempt.Level
@@ -99,6 +101,7 @@ func (w *world) do(v verb, row rowID) (parts statement) {
 	for shard := range w.shape.shards {
 		if row.key == all || row.key%w.shape.shards == shard {
 			o := &op{id: len(w.ops), verb: v, shard: shard, row: row, joined: parts != nil, large: w.chance(0.05)}
+			o.adds = v == update && w.shape.additive > 0 && w.chance(w.shape.additive)
 			w.ops, parts = append(w.ops, o), append(parts, o)
 		}
 	}

@@ -3,6 +3,7 @@
 CREATE VIEW sluice.additive_columns AS
 SELECT attrelid::regclass AS table_name, attname AS column_name FROM pg_seclabel
 JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid WHERE classoid = 'pg_class'::regclass AND provider = 'sluice_additive';
+GRANT SELECT ON sluice.additive_columns TO PUBLIC;
 
 CREATE FUNCTION sluice.label_additive(target regclass, name text, additive boolean, caller sluice.caller DEFAULT current_user)
 RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -153,6 +153,9 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 	if err != nil || lock.Key == "" {
 		return nil, err
 	}
+	if err := s.txn.Pay(); err != nil {
+		return nil, err
+	}
 	s.needLocks()
 	if !a.Unlock {
 		got, err := s.lock(lock, !a.Try)

@@ -36,6 +36,9 @@ const operator = "sluice"
 func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	switch c.Function {
 	case "unlock_all":
+		if err := s.txn.Pay(); err != nil {
+			return nil, err
+		}
 		s.unlockAll()
 		return "", nil
 	case "reset_statements", "reset_tables":

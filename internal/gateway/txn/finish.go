@@ -55,6 +55,9 @@ func (t *Txn) commit() error {
 	if err := t.announce(nil); err != nil {
 		return err
 	}
+	if err := t.payIf(t.core.MustPay, t.core.PayAhead); err != nil {
+		return err
+	}
 	recorder, unlinked := 0, false
 	err := t.start(func() {
 		recorder, unlinked = t.core.Recorder()

@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 )
@@ -24,11 +25,12 @@ type Config struct {
 
 // Manager is the gateway-wide part. It keeps the attempts' deadlines, and tells the cluster which snapshots are in use.
 type Manager struct {
-	config Config
-	bulk   *admit.Gate
-	pacer  admit.Pacer
-	habits *habits
-	proofs *proof.Keeper
+	config  Config
+	bulk    *admit.Gate
+	pacer   admit.Pacer
+	habits  *habits
+	hotRows debt.HotRows
+	proofs  *proof.Keeper
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -31,6 +32,7 @@ type env Txn
 func (*env) Now() time.Duration           { return time.Since(epoch) }
 func (e *env) Shards() int                { return e.manager.config.Shards.Count() }
 func (e *env) Clock() timestamp.Timestamp { return e.manager.config.Shards.Clock() }
+func (e *env) HotRows() *debt.HotRows     { return &e.manager.hotRows }
 func (e *env) Replayable() bool           { return e.replayable }
 
 func (e *env) AskTick(serial uint64) {

@@ -170,7 +170,7 @@ func (f *Footprint) MayBlock(t *Touch) bool {
 	unknown := t.Reads == shardwire.AllTables
 	locksParents := f.locks.Meets(t.Refers) && (f.cover == nil || f.cover.meets(t.Refers))
 	// Its plain reads have locked their tables too, and the name of a prepared transaction does not say which.
-	return t.Mode.OnTable() || f.Changes(t, t.targets().With(t.Refers)) || f.mayHaveHeld(t) || locksParents || unknown && f.HoldsLocks()
+	return t.Mode.OnTable() || f.Changes(t.applied(), t.targets().With(t.Refers)) || f.mayHaveHeld(t) || locksParents || unknown && f.HoldsLocks()
 }
 
 func (f *Footprint) movesFrom(t *Touch) bool {

@@ -89,6 +89,7 @@ type Ledger struct {
 	pending []*Entry
 	log     log
 	tables  tableLocks
+	trials  trials
 	gates   []*Gate
 	// unsure has the home's commits that may be visible and are not known to be durable.
 	unsure []*Entry
@@ -190,6 +191,7 @@ func (l *Ledger) Release(e *Entry) *Gate {
 	e.State = Landing
 	l.log.add(e, l.clock)
 	l.tables.noteCommit(e)
+	l.trials.noteCommit(e)
 	if !e.Participant {
 		l.unsure = append(l.unsure, e)
 	}

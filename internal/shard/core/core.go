@@ -18,6 +18,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/heat"
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/txid"
@@ -53,6 +54,7 @@ type Core struct {
 
 	waits      waits.Table[*Branch]
 	turns      map[shardwire.Row]turn
+	heat       heat.Gauge
 	shares     shares
 	committing map[*commit.Entry]*Branch
 	// keepers has the branches with sessions' advisory locks.

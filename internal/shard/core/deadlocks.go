@@ -73,6 +73,9 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 	if b.Request.Flags.Has(shardwire.Holding) && b.failure == nil && slices.ContainsFunc(blockers, committing) {
 		b.failure = heldBack(0)
 		c.watch(b)
+	} else if len(blockers) > 0 && b.failure == nil && c.outOfPatience(b) {
+		b.failure = stillLocked()
+		c.watch(b)
 	} else if len(blockers) > 0 {
 		c.search(b)
 		if (seen.OnTable || c.shares.short() && c.now-b.since >= firstUnpark) && !b.parking.wanted && b.mayPark() {

@@ -40,7 +40,7 @@ func (b *Branch) mayPark() bool {
 	}
 	// Rows in the outbox will leave, whatever becomes of the Job.
 	return b.purpose == forStatements && b.began && !b.sentRows && !b.outbox.rows && job.End != Prepare && job.Begin != BeginBare &&
-		!b.Request.Flags.Has(shardwire.Postponed) && !slices.ContainsFunc(b.Request.Statements, keepsPlace)
+		!b.Request.Flags.Has(shardwire.Postponed|shardwire.Impatient) && !slices.ContainsFunc(b.Request.Statements, keepsPlace)
 }
 
 func (c *Core) beginParking(b *Branch, blockers []*Branch) {

@@ -70,8 +70,11 @@ func (c *Core) outwait(b *Branch, e *commit.Entry) bool {
 	if b.hold != nil && e.State == commit.Decided && b.hold.Stops(e) {
 		c.openGate(b) // or each would wait for the other
 	}
-	c.join(b, entryResource(e))
-	c.waits.SetAlarm(&b.wait, deadline)
+	if c.join(b, entryResource(e)) {
+		b.search = search{blockers: []*Branch{c.committing[e]}, next: c.now + firstSearch}
+	}
+	c.search(b) // its home may have statements that wait for b's locks
+	c.recall(b, firstSearch, slowestSearch, deadline)
 	return false
 }
 

@@ -52,6 +52,9 @@ type turns struct {
 	laden, urgent, waited bool
 	// contested is the one with the longest queue of those that it waited for.
 	contested shardwire.Row
+	// hottest is the one with the most heat of those that it has had.
+	hottest shardwire.Row
+	heat    shardwire.Heat
 }
 
 func rowResource(row shardwire.Row) waits.Resource {
@@ -64,8 +67,26 @@ func (c *Core) waiting(row shardwire.Row) []*waits.Waiter[*Branch] {
 
 func (c *Core) beginTurns(b *Branch) {
 	slices.Sort(b.Request.Turns)
+	c.putBacklogsLast(b)
 	b.turns.taken, b.turns.single = 0, b.turns.single[:0]
 	c.enter(b, queuing)
+}
+
+// putBacklogsLast keeps a row that others wait for from being held while its taker goes on to further rows. Otherwise each
+// wait would lead to a retry that holds the row longer. The shard judges that, so that all gateways keep one order. See journal/backlogs.md.
+func (c *Core) putBacklogsLast(b *Branch) {
+	r := b.Request
+	var backlogged []shardwire.Row
+	r.Turns = slices.DeleteFunc(r.Turns, func(row shardwire.Row) bool {
+		if c.heat.Backlogged(row, c.now) && !r.Flags.Has(shardwire.Guessed) {
+			backlogged = append(backlogged, row)
+			return true
+		}
+		return false
+	})
+	if b.Done.Skimmed = backlogged != nil && r.Flags.Has(shardwire.Skims); !b.Done.Skimmed {
+		r.Turns = append(r.Turns, backlogged...)
+	}
 }
 
 // takeTurns takes the Request's own turns in their global order, then the statements' in the order in which PostgreSQL would lock the rows.
@@ -127,6 +148,9 @@ func (c *Core) grant(b *Branch, row shardwire.Row) {
 	t.holder, t.since = b, c.now
 	c.turns[row] = t
 	own.held = append(own.held, row)
+	if heat := c.heat.Take(row, c.now); heat > own.heat {
+		own.hottest, own.heat = row, heat
+	}
 	switch _, ahead := b.turnAt(own.taken); {
 	case !ahead:
 		own.single = append(own.single, row)
@@ -151,6 +175,8 @@ func (c *Core) queue(b *Branch, row shardwire.Row, holder *Branch) bool {
 	switch {
 	case deadline != 0 && c.now >= deadline:
 		return c.fail(b, lockTimeout())
+	case c.outOfPatience(b):
+		return c.fail(b, stillLocked())
 	case r.Flags.Has(shardwire.NoWait) && c.now-b.since >= briefWait:
 		return c.fail(b, conflict("a row is being changed by a concurrent transaction", row))
 	case r.Flags.Has(shardwire.NoWait):
@@ -172,7 +198,7 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	r, t := b.Request, c.turns[row]
 	*c.out = append(*c.out, Effect{Kind: Collide, Branch: b, Other: holder, Row: row})
 	pass := passFor(row, r.Attempt.Session)
-	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting))
+	laden := len(r.Statements) > 0 && (b.txn.open || !r.Flags.Has(shardwire.Starting) && !r.Pays())
 	if laden && t.laden >= c.shares.ladenLimit(r) && !slices.Contains(b.turns.held, pass) {
 		// One that has read the row cannot outlast another's change to it, so a place in the queue would not help its rerun.
 		if slices.ContainsFunc(r.View.Seen, func(seen shardwire.Access) bool { return seen.Row == row }) {
@@ -187,6 +213,7 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	}
 	b.turns.laden, b.turns.waited = laden, true
 	c.Counts.TurnWaits++
+	c.heat.Await(row, c.now)
 	// One that holds nothing, or takes its turns in order, seldom closes a cycle.
 	b.search = search{next: c.now + firstSearch}
 	if laden || len(r.Statements) > 0 && len(b.turns.held) > 0 {

@@ -5,8 +5,8 @@
 // to the shards (stream.go), the locks on tables (tablelocks.go), the commit (finish.go) and the retry rule (retry.go).
 // Rows never enter it. The caller serialises all calls, and must:
 //
-//   - start an operation (Queue, Send, Continue, Announce, RollbackTo or Commit) only while it is not Busy;
-//   - call Announce before Send, Continue and Commit if the Attempt MustAnnounce;
+//   - start an operation (Queue, Send, Continue, Announce, Pay, PayAhead, RollbackTo or Commit) only while it is not Busy;
+//   - call Announce before Send, Continue and Commit if the Attempt MustAnnounce, and PayAhead before Commit if it MustPay;
 //   - give credit to the calls that are Awaited, whether or not anybody reads their rows;
 //   - show a statement's results only once its Run has Released it;
 //   - call Expire once the Deadline has passed.
@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -39,6 +40,8 @@ type Env interface {
 	Oracle() (last uint64, silent bool)
 	// Replayable reports whether the client has been shown nothing, and all its input is kept.
 	Replayable() bool
+	// HotRows returns what the gateway knows of rows' heat.
+	HotRows() *debt.HotRows
 
 	// Open starts a stream to the primary of s.Shard. Its messages go to Answered and Probed, and its end to Closed.
 	Open(s *Stream, bulk bool) (port Port, term uint64, err error)
@@ -124,6 +127,8 @@ const (
 	spreading
 	announcing
 	announced
+	paying
+	payingAhead
 	quiescing
 	rewinding
 	ending
@@ -162,6 +167,9 @@ type try struct {
 	commit     committer
 	searches   map[search]struct{}
 	tables     tableLocks
+	debts      debt.Book
+	// paidEarly says that a debt has had to take its lock before the commit.
+	paidEarly bool
 	// These say what the last MustAnnounce has found due.
 	announces, passes bool
 	// renewals counts the Runs in a row that were Outdated.
@@ -204,7 +212,7 @@ func (a *Attempt) Begin(o *Options) {
 }
 
 func (a *Attempt) reset(id txid.Attempt) {
-	a.try = try{id: id, level: a.options.Level, streams: a.streams[:0], awaited: a.awaited[:0], view: a.view.emptied()}
+	a.try = try{id: id, level: a.options.Level, streams: a.streams[:0], awaited: a.awaited[:0], view: a.view.emptied(), debts: a.debts.Emptied()}
 }
 
 // Configure sets the options for what follows. The level counts only until the attempt has Started.
@@ -260,6 +268,13 @@ func (a *Attempt) Awaited() iter.Seq[*Call] {
 	}
 }
 
+// operate begins an operation whose Result tells how it went.
+func (a *Attempt) operate(first stage) {
+	a.result = nil
+	a.goTo(first)
+	a.advance()
+}
+
 // advance runs the operation until it has to wait, or has ended.
 func (a *Attempt) advance() {
 	for a.stage != free && !a.waits() {
@@ -308,6 +323,11 @@ func (a *Attempt) advance() {
 			err = a.announceLocks()
 		case announced:
 			a.endAnnouncement()
+
+		case paying:
+			err = a.payWhile(a.Owes())
+		case payingAhead:
+			err = a.payWhile(a.MustPay())
 
 		case quiescing:
 			err = a.rewindBranches()

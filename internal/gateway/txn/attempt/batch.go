@@ -148,6 +148,10 @@ type wave struct {
 	sight    sight
 	// last says that the transaction has no statements after these.
 	last bool
+	// trial says that its one statement is an addition to be tried.
+	trial bool
+	// checkedDebts says that shards have vouched for the owed rows, and repaid that one which has since been paid may have been gone for a while.
+	checkedDebts, repaid bool
 	// unheard counts the calls whose shards have not answered at all.
 	unheard int
 	// withheld keeps its results back until they have been vouched for.
@@ -292,7 +296,7 @@ func (a *Attempt) TakeBack(r *Run, step int) bool {
 		return false // only a new attempt gets a new snapshot
 	}
 	a.Drop(r)
-	a.commit = committer{home: a.commit.home} // it ran nothing, so the next batch may carry the commit
+	a.commit = committer{home: a.commit.home, homeIsFixed: a.commit.homeIsFixed} // it ran nothing, so the next batch may carry the commit
 	if startsOver {
 		// The snapshot must follow the next catalog.
 		a.started, a.single = false, false

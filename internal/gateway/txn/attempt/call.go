@@ -3,6 +3,7 @@ package attempt
 import (
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
@@ -33,6 +34,9 @@ type Call struct {
 	// changes and sees sum up the statements. apart says that they must stay off the branch.
 	changes, sees, apart bool
 	heard                bool
+	// trial says that its last statement is an addition which is rolled back. pays, unless nil, makes it a payment under those terms.
+	trial bool
+	pays  *debt.Terms
 	// victim says why a deadlock has had it cancelled.
 	victim error
 	// missed says that a statement found no row at the snapshot at. While behind, at is where it has to move.
@@ -66,7 +70,7 @@ func (c *Call) Commits() bool { return c.request.Then >= shardwire.Prepare }
 
 // Matters reports whether the transaction needs the call's end even if nobody wants its rows.
 func (c *Call) Matters() bool {
-	return c.request.Then != shardwire.Release || c.request.View.Mode == shardwire.Movable
+	return c.request.Then != shardwire.Release || c.request.View.Mode == shardwire.Movable || c.trial
 }
 
 // OnlyReads reports whether the call leaves nothing on its shard.

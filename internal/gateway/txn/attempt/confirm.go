@@ -19,7 +19,7 @@ func (a *Attempt) confirmLocks(upTo timestamp.Timestamp) error {
 		return a.lost
 	}
 	var calls []*Call
-	if a.run != nil {
+	if a.run != nil && !a.run.wave.repaid {
 		calls = a.run.wave.calls
 	}
 	for i := 0; i < len(a.streams) && a.stage != free; i++ {
@@ -44,8 +44,9 @@ func (a *Attempt) confirm(s *Stream, upTo timestamp.Timestamp) {
 	a.errand(s, r)
 }
 
-// sureBeside returns the timestamp up to which all the other branches are sure, or zero if none holds anything.
+// sureBeside returns the timestamp up to which the debts and all the other branches are sure, or zero if none holds anything.
 func (a *Attempt) sureBeside(s *Stream) (sure timestamp.Timestamp) {
+	sure = a.debts.Sure()
 	for _, other := range a.streams {
 		if other != s && other.holds && (sure.IsZero() || other.sure.Less(sure)) {
 			sure = timestamp.Max(other.sure, timestamp.Timestamp{Counter: 1})

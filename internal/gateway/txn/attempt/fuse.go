@@ -15,6 +15,7 @@ func (a *Attempt) fuse(r *Run) bool {
 	for _, c := range r.wave.calls {
 		members = append(members, c.stream)
 		c.stream.call = c
+		a.recallHeat(c)
 		a.await(c)
 	}
 	a.commit.fused = true

@@ -36,7 +36,7 @@ func (a *Attempt) guardCommit(members []*Stream) ([]*Stream, error) {
 	if err == nil && !slices.Contains(members, home) {
 		members = append(members, home)
 	}
-	a.commit.home, a.commit.guard = home, a.guard
+	a.commit.home, a.commit.homeIsFixed, a.commit.guard = home, true, a.guard
 	return members, err
 }
 

@@ -38,12 +38,17 @@ type history struct {
 	// crashes counts the attempts whose backend was the first to die, in the run before this one too. crashed says that this is one.
 	crashes int
 	crashed bool
+	// defaults counts the attempts that have failed for their debts, in the runs before this one too.
+	defaults int
 	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
 	restarted bool
 	opening   uint64
 
 	// toTake has the turns that Queue has yet to take, and queued says that this attempt has taken some.
 	toTake []turn
+	// skimmed has those of the shards that have left some out. Queue comes back to them, and is then returning.
+	skimmed   []turn
+	returning bool
 	// toReserve are the writes for which it also has other writers wait.
 	toReserve []sighting
 	guessed   bool
@@ -75,7 +80,7 @@ func (h *history) begin(env Env) {
 	h.age, _ = env.Oracle()
 	if last.restarted {
 		h.age, h.opening = last.age, last.opening
-		h.fought, h.altered, h.crashes = last.fought, last.altered, last.crashes
+		h.fought, h.altered, h.crashes, h.defaults = last.fought, last.altered, last.crashes, last.defaults
 	}
 }
 
@@ -90,7 +95,7 @@ func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 	h, row := &a.history, turn{c.shard, done.Row}
 	a.collided = true
 	if done.Failure == shardwire.None || done.Failure == shardwire.Behind {
-		if c.stream.branch && !a.commit.begun() {
+		if c.stream.branch && !a.commit.begun() && !a.commit.homeIsFixed {
 			a.commit.home = c.stream
 		}
 		return
@@ -118,10 +123,11 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	if h.tries == 0 && !b.Commit {
 		if opening := openingOf(&b.Statements[0]); opening != h.opening {
 			h.opening = opening
-			h.fought, h.altered, h.crashes = nil, false, 0
+			h.fought, h.altered, h.crashes, h.defaults = nil, false, 0, 0
 		}
 	}
 	h.guessed, h.toReserve = h.tries == 0 && !b.Commit, nil
+	h.skimmed, h.returning = nil, false
 	switch {
 	case h.queued:
 		return nil
@@ -137,6 +143,7 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 		h.asked = inOrder(h.asked)
 		h.toTake = inOrder(slices.Concat(h.asked, h.fought, h.keyTurns(b), a.planReservations(b)))
 	}
+	h.toTake = a.leaveToHome(b, h.toTake)
 	if h.toReserve == nil && !b.spansShards() && !slices.ContainsFunc(h.toTake, func(t turn) bool { return !b.names(t) }) {
 		return nil // the shard queues the Request itself, and then moves the snapshot up
 	}
@@ -198,14 +205,13 @@ func (a *Attempt) planReservations(b *Batch) (turns []turn) {
 }
 
 // Queue takes the turns that PlanTurns has chosen. Result tells how it went.
-func (a *Attempt) Queue() {
-	a.result = nil
-	a.goTo(queueing)
-	a.advance()
-}
+func (a *Attempt) Queue() { a.operate(queueing) }
 
 func (a *Attempt) takeNextTurns() error {
 	h := &a.history
+	if len(h.toTake) == 0 {
+		h.toTake, h.skimmed, h.returning = h.skimmed, nil, true
+	}
 	if len(h.toTake) == 0 {
 		a.goTo(free)
 		return nil
@@ -224,6 +230,9 @@ func (a *Attempt) takeNextTurns() error {
 		r.Turns = append(r.Turns, h.toTake[0].row)
 		h.toTake = h.toTake[1:]
 	}
+	if len(h.toTake)+len(h.skimmed) > 0 && !h.returning && h.toReserve == nil {
+		r.Flags |= shardwire.Skims
+	}
 	for _, write := range h.toReserve {
 		if write.shard == shard {
 			r.Flags, r.View.Seen = r.Flags|shardwire.Reserves, append(r.View.Seen, write.access)
@@ -234,6 +243,12 @@ func (a *Attempt) takeNextTurns() error {
 		a.errand(s, r)
 	}
 	return err
+}
+
+func (h *history) noteSkimmed(c *Call) {
+	for _, row := range c.request.Turns {
+		h.skimmed = append(h.skimmed, turn{c.shard, row})
+	}
 }
 
 // Collided reports whether the transaction's first attempt is this one, and has met a busy row.
@@ -287,6 +302,7 @@ func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok 
 func (a *Attempt) Again(o *Options, restart *RestartError) {
 	h := &a.history
 	h.tries++
+	a.noteDefault()
 	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 	h.contended = restart.Cause == Contention
 	h.queued, h.crashed = false, false
@@ -298,5 +314,6 @@ func (a *Attempt) Again(o *Options, restart *RestartError) {
 func (a *Attempt) GiveUp() {
 	h := &a.history
 	h.restarted = a.started
+	a.noteDefault()
 	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 }

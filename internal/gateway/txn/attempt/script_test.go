@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -26,6 +27,7 @@ type script struct {
 	clock   timestamp.Timestamp
 	serial  uint64
 	ports   []*port
+	hot     debt.HotRows
 	log     []string
 }
 
@@ -43,6 +45,7 @@ func (*scriptEnv) Shards() int                  { return 3 }
 func (e *scriptEnv) Clock() timestamp.Timestamp { return e.clock }
 func (e *scriptEnv) Oracle() (uint64, bool)     { return 1, e.silent }
 func (e *scriptEnv) Replayable() bool           { return !e.exposed }
+func (e *scriptEnv) HotRows() *debt.HotRows     { return &e.hot }
 func (*scriptEnv) Wake(bool)                    {}
 func (*scriptEnv) Committed(int)                {}
 func (*scriptEnv) Unknown(why string) error     { return sqlerr.New(sqlerr.CodeUnknown, "%s", why) }

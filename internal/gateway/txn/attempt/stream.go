@@ -38,6 +38,11 @@ type Stream struct {
 	// sure is the timestamp up to which nobody else can have changed the rows that it holds.
 	sure timestamp.Timestamp
 
+	// heat is that of its hottest row. adds says that additions will come with its part of the commit, and payment has any that are owed.
+	heat    shardwire.Heat
+	adds    bool
+	payment *Call
+
 	call *Call // the latest
 	// ended says that nothing more can be sent, and lost why, unless the attempt itself ended the stream.
 	ended bool
@@ -150,8 +155,14 @@ func (a *Attempt) send(c *Call) {
 	}
 	r.Term, r.Attempt, r.Age = s.term, a.id, a.history.age
 	r.Role, r.Settings, r.LockTimeout = o.Role, o.Settings, o.LockTimeout
+	if c.pays != nil {
+		r.Role, r.Settings = c.pays.Role, c.pays.Settings
+	}
 	r.Clock = timestamp.Max(r.Clock, a.env.Clock())
 	r.Flags = r.Flags&^shardwire.OnlyLocks | a.flags | o.Flags
+	if c.trial {
+		r.Flags &^= shardwire.Prompt
+	}
 	if !a.wroteRows {
 		r.Flags |= shardwire.OnlyLocks
 	}
@@ -195,7 +206,11 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	if done.Row != 0 {
 		a.noteContention(c, done)
 	}
+	if done.Skimmed {
+		a.history.noteSkimmed(c)
+	}
 	a.noteCrash(done)
+	a.noteHeat(c, done)
 	if ends {
 		a.drop(s)
 		s.port.Close()
@@ -206,12 +221,13 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 		}
 		done.Failure = shardwire.StaleSchema
 	}
-	// The input of a COPY is not kept, so it cannot be sent again.
-	if done.Failure == shardwire.Behind && a.stage == running && c.Run == a.run && !c.copiesIn() {
-		c.state, c.at = behind, done.Floor
+	// The input of a COPY is not kept, so it cannot be sent again. Nor can a trial whose count has come ahead.
+	if done.Failure == shardwire.Behind && a.stage == running && c.Run == a.run && !c.copiesIn() && !c.heard {
+		c.state, c.at, c.missed = behind, done.Floor, done.Missed
 	} else {
 		c.Err = a.explain(c, done, ends)
 		c.Err = cmp.Or(a.overtaken(c, done), c.Err)
+		c.Err = a.judgeDebts(c, done)
 		if ends && s.branch && (s.holds || c.changes && IsRestart(c.Err)) {
 			a.lost = cmp.Or(a.lost, c.Err)
 		}

@@ -256,7 +256,7 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 		view.Floor = v.floor
 	}
 	// A result that may be large cannot wait for confirmLocks.
-	if a.mayMove(c) && !a.importedBeside(c.stream) && a.holdsAllSeen(c) && (c.exempt() || !a.holdsBeside(c.stream)) {
+	if a.mayMove(c) && !w.trial && !a.debts.Owes() && !a.importedBeside(c.stream) && a.holdsAllSeen(c) && (c.exempt() || !a.holdsBeside(c.stream)) {
 		view.Mode, view.Seen = shardwire.Movable, v.seenOn(c.shard)
 	}
 	return view

@@ -44,7 +44,7 @@ func (a *Attempt) vouch(w *wave) error {
 	upTo := timestamp.Max(v.at, v.floor)
 	shown := v.at
 	for _, c := range w.calls {
-		if c.recent {
+		if c.recent || w.repaid {
 			shown = timestamp.Max(shown, a.env.Clock())
 		}
 		// What ran ahead of c's lock is right only if its branch still had its rows when that lock's last holder committed.

@@ -18,6 +18,7 @@ func (a *Attempt) startWave(r *Run) {
 	a.view.retired = false
 	r.wave = wave{from: r.wave.to, calls: r.oneIndex[:0]}
 	r.wave.to = a.cutWave(r)
+	a.cutAtTrial(r)
 	r.wave.last = r.wave.to == len(r.Statements) && len(a.savepoints.open) == 0 && (r.Commit || a.single && !r.More && !r.Followed)
 	a.advance()
 }
@@ -80,6 +81,10 @@ func (a *Attempt) clearWay() error {
 	if a.failure != nil {
 		return ErrFailed
 	}
+	if r.wave.trial = r.wave.trial && a.mayTry(r, r.wave.from); a.mustPayBefore(r) {
+		return a.payNext()
+	}
+	r.wave.last = r.wave.last && !r.wave.trial && !a.debts.Owes()
 	if a.view.anchor == locking && !r.LocksTables {
 		a.holdForAnchor()
 		return nil
@@ -199,13 +204,13 @@ func (a *Attempt) route(c *Call) (err error) {
 	r := c.Run
 	s := a.branchOn(c.shard)
 	// A description must not decide the kind of a branch that only holds turns.
-	if c.apart || s != nil && s.kind == unbegun && !c.changes && !c.sees && !s.held && !slices.Contains(r.wave.gated, s) {
+	if c.apart || r.wave.trial || s != nil && s.kind == unbegun && !c.changes && !c.sees && !s.held && !slices.Contains(r.wave.gated, s) {
 		s = nil
 	}
 	if s != nil {
 		err = s.unfit()
 	} else {
-		s, err = a.openStream(c.shard, r.Flags.Has(shardwire.Bulk), c.changes && a.level != Bare)
+		s, err = a.openStream(c.shard, r.Flags.Has(shardwire.Bulk), c.changes && a.level != Bare && !r.wave.trial)
 	}
 	c.stream = s
 	return err
@@ -255,7 +260,7 @@ func (a *Attempt) sendWave() {
 		if a.renewable(c) {
 			req.Flags |= shardwire.Renewable
 		}
-		if c.stream.branch {
+		if a.book(c); c.stream.branch {
 			a.addSavepoints(c)
 		} else {
 			req.Then = shardwire.Release
@@ -267,7 +272,7 @@ func (a *Attempt) sendWave() {
 	if a.fuse(r) {
 		return
 	}
-	w.withheld = a.needsVouching(w)
+	w.withheld = a.needsVouching(w) || w.trial || a.mayOutdateDebts(w)
 	floats := w.withheld || len(a.awaited) > 0 || slices.ContainsFunc(w.calls, a.floats)
 	for _, c := range w.calls {
 		a.await(c)
@@ -309,6 +314,12 @@ func (a *Attempt) startingFlag() shardwire.Flags {
 // judgeWave follows the last answer of a wave that could affect the snapshot.
 func (a *Attempt) judgeWave() error {
 	w := &a.run.wave
+	if a.mustForgoTrial(w.calls[0]) {
+		return a.forgoTrial(w.calls[0])
+	}
+	if a.outdatesDebts(w) {
+		return a.vouchForDebts(w)
+	}
 	for _, c := range w.calls {
 		if c.state == behind {
 			return a.move(w)

@@ -12,6 +12,7 @@ package pellbrook
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ type scenario struct {
 	exports    int
 	exportRate float64
 	auditEvery time.Duration
+	additive   bool
 }
 
 // Command returns `sluice bench pellbrook`.
@@ -40,6 +42,7 @@ func Command() *cobra.Command {
 	f.IntVar(&s.exports, "exports", len(client.ExportForms), "exports that run in a loop, for each 64 shards")
 	f.Float64Var(&s.exportRate, "export-rate", 100_000, "rows a second that each export must read; 0 reads at full speed")
 	f.DurationVar(&s.auditEvery, "audit-every", time.Minute, "time between sums of all balances")
+	f.BoolVar(&s.additive, "additive", false, "when preparing, declare the balances additive; only Sluice can")
 	return cmd
 }
 
@@ -60,7 +63,23 @@ func (s *scenario) Prepare(ctx context.Context, env *drive.Env) error {
 	if err != nil {
 		return err
 	}
-	return d.dataset().Prepare(ctx, env)
+	if s.additive && env.Layout.System != drive.Sluice {
+		return errors.New("--additive needs Sluice")
+	}
+	if err := d.dataset().Prepare(ctx, env); err != nil || env.Layout.System != drive.Sluice {
+		return err
+	}
+	return s.declare(ctx, env)
+}
+
+// declare also ends an earlier run's declaration. Its flag is off by default because peers have nothing like it. It keeps the
+// hottest sellers' rows from falling behind at over 2 ms a round trip: see journal/additive.md.
+func (s *scenario) declare(ctx context.Context, env *drive.Env) error {
+	declared, err := env.Int(ctx, "SELECT count(*) FROM pg_seclabel WHERE objoid = 'accounts'::regclass AND provider = 'sluice_additive'")
+	if err != nil || s.additive == (declared > 0) {
+		return err
+	}
+	return env.Exec(ctx, fmt.Sprintf("SELECT sluice.set_additive('accounts', 'balance', %t)", s.additive))
 }
 
 func (s *scenario) Workload(ctx context.Context, env *drive.Env) (*drive.Workload, error) {
