@@ -22,6 +22,8 @@ type Access struct {
 	Sequences Sequences
 	Care      Care
 
+	Addition Addition
+
 	// Keys are the shard keys of the rows that it touches in distributed tables.
 	Keys Keys
 	// Reads has the tables that it searches, the targets of UPDATE, DELETE and FOR UPDATE among them.

@@ -96,10 +96,10 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 // kindBits is the room for each of an Access's kinds in the one number that carries them.
 const kindBits = 4
 
-func (a *Access) kinds() [8]*byte {
+func (a *Access) kinds() [9]*byte {
 	return [...]*byte{
 		(*byte)(&a.Proof), (*byte)(&a.Code), (*byte)(&a.Care), (*byte)(&a.Grip),
-		(*byte)(&a.Sight), (*byte)(&a.Waits), (*byte)(&a.Sequences), (*byte)(&a.Mode),
+		(*byte)(&a.Sight), (*byte)(&a.Waits), (*byte)(&a.Sequences), (*byte)(&a.Mode), (*byte)(&a.Addition),
 	}
 }
 

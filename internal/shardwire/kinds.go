@@ -52,10 +52,6 @@ const (
 	Pointed Grip = 1 << iota
 	// LocksRow waits for the row's exclusive lock, and holds that if it finds the row.
 	LocksRow
-	// Adds only adds to the row's additive columns, so its result depends on nothing but the row's existence.
-	Adds
-	// Owed marks the trial or the payment of such an addition. It need not see others' additions.
-	Owed
 	// Pinned depends on nothing but a row that it has locked.
 	Pinned = Pointed | LocksRow
 )
@@ -63,8 +59,18 @@ const (
 // Pointed reports whether a stays on its Row.
 func (a *Access) Pointed() bool { return a.Grip&Pointed != 0 }
 
+// Addition says whether a statement commutes with others on its row. Each kind includes those before it.
+type Addition byte
+
+const (
+	// Adds only adds to the row's additive columns, so its result depends on nothing but the row's existence.
+	Adds Addition = iota + 1
+	// Owed marks the trial or the payment of such an addition. It need not see others' additions.
+	Owed
+)
+
 // Owed reports whether a is that of a trial or a payment.
-func (a *Access) Owed() bool { return a.Grip&Owed != 0 }
+func (a *Access) Owed() bool { return a.Addition == Owed }
 
 // Waits has the ways in which a statement waits for more or less than its sets of tables tell.
 type Waits byte
@@ -128,7 +134,7 @@ const (
 func (c Care) Has(other Care) bool { return c&other == other }
 
 // If returns kind if the condition holds, and else the zero value.
-func If[K Sight | Grip | Waits | Code | Sequences | Care](condition bool, kind K) K {
+func If[K Sight | Grip | Addition | Waits | Code | Sequences | Care](condition bool, kind K) K {
 	if condition {
 		return kind
 	}

@@ -296,11 +296,11 @@ func (s *Statement) Blind() bool { return s.Access.Blind() || s.Options&Describe
 
 // Pins reports whether s locks the one row that it depends on, and so is exempt if it finds it.
 func (s *Statement) Pins() bool {
-	return s.Changes() && s.Access.Grip&Pinned == Pinned && s.Access.Proved() && !s.Access.Blind() && s.Access.Row != 0
+	return s.Changes() && s.Access.Grip == Pinned && s.Access.Proved() && !s.Access.Blind() && s.Access.Row != 0
 }
 
 // Adds reports whether s only adds to additive columns of the row that it Pins.
-func (s *Statement) Adds() bool { return s.Access.Grip&Adds != 0 && s.Pins() }
+func (s *Statement) Adds() bool { return s.Access.Addition >= Adds && s.Pins() }
 
 // Rereads reports whether s may take further snapshots as it goes, as each query of a volatile function does at READ COMMITTED.
 func (s *Statement) Rereads() bool { return s.Effect == RunsCode || !s.Access.NoCode() }

@@ -141,7 +141,7 @@ func (o *op) access() shardwire.Access {
 
 func (o *op) statement() attempt.Statement {
 	s := shardwire.Statement{SQL: verbs[o.verb], Bind: o.bind(), Effect: shardwire.Writes, Access: o.access()}
-	s.Access.Grip |= shardwire.If(o.adds, shardwire.Adds)
+	s.Access.Addition = shardwire.If(o.adds, shardwire.Adds)
 	s.Access.Sequences |= shardwire.If(o.draws, shardwire.Draws)
 	switch {
 	case o.verb == read, o.verb == callCode && s.Access.Writes.With(s.Access.Locks) == "" && !o.locksInCode():

@@ -55,7 +55,7 @@ func (a *analysis) access() (shardwire.Access, *Turn) {
 	if row != nil {
 		access.Grip |= shardwire.If(table.Locked || table == a.bound.Root.Target, shardwire.LocksRow)
 		access.Grip |= shardwire.If(access.Proved() && a.staysOnRow(row), shardwire.Pointed)
-		access.Grip |= shardwire.If(a.onlyAdds(&access, row), shardwire.Adds)
+		access.Addition = shardwire.If(a.onlyAdds(&access, row), shardwire.Adds)
 		access.Waits |= shardwire.If(a.probes(row), shardwire.Probes)
 	}
 	return access, row

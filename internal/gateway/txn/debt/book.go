@@ -158,7 +158,7 @@ func (b *Book) Trial(shard int, s *shardwire.Statement) (trial []shardwire.State
 	own := *s
 	own.SQL, own.Bind, own.ParamTypes = strings.Clone(s.SQL), bytes.Clone(s.Bind), slices.Clone(s.ParamTypes)
 	own.Access.Keys.Hashes = slices.Clone(s.Access.Keys.Hashes)
-	own.Access.Grip |= shardwire.Owed
+	own.Access.Addition = shardwire.Owed
 	return append(trial, own)
 }
 
