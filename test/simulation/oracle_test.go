@@ -132,6 +132,7 @@ func (b *beater) poll() {
 }
 
 func (b *beater) ask(m *metaNode, q beat.Question) {
+	b.sent.beats++
 	b.after(&m.process, b.about(b.shape.network), func() {
 		now := b.now
 		if now < m.deafUntil {
