@@ -51,9 +51,9 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("A cluster on this machine:", upCommand(), downCommand(), restoreCommand())
+	group("A cluster on this machine:", upCommand(), downCommand(), restartCommand(), restoreCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
-	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), forgetCommand())
+	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), upgradeCommand(), forgetCommand())
 	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }

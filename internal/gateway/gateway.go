@@ -133,7 +133,8 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
-	if _, err := nodes.Await(ctx); err != nil {
+	level, err := enter(ctx, nodes, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version})
+	if err != nil {
 		return unlessStopped(ctx, err)
 	}
 	cluster := shards.New(nodes, cfg.Secret)
@@ -144,8 +145,10 @@ func Run(ctx context.Context, cfg Config) error {
 	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
 	background.Go(func() { admission.WatchForPauses(links) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})
-	if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {
-		return unlessStopped(ctx, fmt.Errorf("upgrade the catalog: %w", err))
+	if level.Current == link.Version { // or else that is for `sluice upgrade`, once every shard has installed
+		if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {
+			return unlessStopped(ctx, fmt.Errorf("upgrade the catalog: %w", err))
+		}
 	}
 
 	cfg.Limits.Sessions = cfg.MaxSessions
@@ -153,9 +156,6 @@ func Run(ctx context.Context, cfg Config) error {
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,
 		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
-	if err == nil {
-		err = nodes.RegisterGateway(ctx, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen)})
-	}
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
@@ -165,8 +165,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Ready != nil {
 		cfg.Ready(*check.Load())
 	}
-	server.Serve(ctx, listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
-	return nil
+	server.Serve(whileAdmitted(ctx, nodes), listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
+	return unlessStopped(ctx, nodes.Current().Level.Admit())
 }
 
 func unlessStopped(ctx context.Context, err error) error {

@@ -8,7 +8,7 @@ import (
 
 func TestEitherSideMayCall(t *testing.T) {
 	near, far := net.Pipe()
-	dialler, listener := start(near, nil), start(far, testMux())
+	dialler, listener := start(near, nil, Version), start(far, testMux(), Version)
 	defer dialler.Close()
 	defer listener.Close()
 	if err := listener.Call(t.Context(), "half", 2, new(int)); err == nil {

@@ -77,9 +77,9 @@ type Conn struct {
 }
 
 // start takes a Mux on the listening side only.
-func start(socket net.Conn, mux *Mux) *Conn {
+func start(socket net.Conn, mux *Mux, version byte) *Conn {
 	c := &Conn{
-		socket: socket, mux: mux, streams: map[uint32]*Stream{},
+		socket: socket, mux: mux, streams: map[uint32]*Stream{}, sent: Texts{version: version},
 		wake: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	if mux != nil {
@@ -97,6 +97,9 @@ func (c *Conn) Answer(mux *Mux) {
 	defer c.mu.Unlock()
 	c.mux = mux
 }
+
+// Version returns the newest format that the peer reads.
+func (c *Conn) Version() int { return c.sent.Version() }
 
 // Done is closed once the link is broken.
 func (c *Conn) Done() <-chan struct{} { return c.done }

@@ -20,9 +20,12 @@ import (
 	"github.com/sluicedb/sluice/internal/socket"
 )
 
-// Version is the format of everything sent over links. Nodes that differ in it refuse each other.
-// internal/shardwire/testdata has samples of each version.
-const Version = 6
+// Version is the newest format of what nodes send each other and store, and OldestVersion the oldest that this program
+// can still work with. A link has the lower Version of its two ends. internal/shardwire/testdata has samples of each.
+const (
+	Version       = 6
+	OldestVersion = 6
+)
 
 const (
 	magic            = "sluice"
@@ -39,14 +42,20 @@ func Dial(ctx context.Context, addr string, key secret.Secret) (*Conn, error) {
 
 // DialThrough opens a link to the node at relay or, unless onward is empty, through it to the node there.
 func DialThrough(ctx context.Context, relay, onward string, key secret.Secret) (*Conn, error) {
-	conn, err := connect(ctx, relay, onward, key)
+	conn, err := connect(ctx, relay, onward, key, Version)
 	if err != nil {
 		return nil, err
 	}
-	return start(conn, nil), nil
+	return start(conn.Conn, nil, conn.version), nil
 }
 
-func connect(ctx context.Context, addr, onward string, key secret.Secret) (net.Conn, error) {
+// agreed is a connection whose ends have agreed on a version.
+type agreed struct {
+	net.Conn
+	version byte
+}
+
+func connect(ctx context.Context, addr, onward string, key secret.Secret, offer byte) (*agreed, error) {
 	name, addr := SplitNamed(addr)
 	if onward == "" && name != "" {
 		onward = Named(name, "")
@@ -55,7 +64,7 @@ func connect(ctx context.Context, addr, onward string, key secret.Secret) (net.C
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
-	return establish(ctx, raw, key, false, func(_ context.Context, conn net.Conn) error { return askRoute(conn, onward) })
+	return establish(ctx, raw, key, false, offer, func(_ context.Context, conn *agreed) error { return askRoute(conn, onward) })
 }
 
 // Serve accepts links until ctx ends, then closes the listener and the links.
@@ -79,8 +88,8 @@ func Serve(ctx context.Context, listener net.Listener, key secret.Secret, mux *M
 }
 
 func accept(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) {
-	var onward net.Conn
-	conn, err := establish(ctx, raw, key, true, func(ctx context.Context, conn net.Conn) (err error) {
+	var onward *agreed
+	conn, err := establish(ctx, raw, key, true, Version, func(ctx context.Context, conn *agreed) (err error) {
 		onward, err = mux.route(ctx, conn, key)
 		return err
 	})
@@ -92,22 +101,23 @@ func accept(ctx context.Context, raw net.Conn, key secret.Secret, mux *Mux) {
 	case err != nil:
 		slog.Warn("link refused", "error", err)
 	case onward != nil:
-		splice(ctx, conn, onward)
+		splice(ctx, conn.Conn, onward.Conn)
 	default:
-		c := start(conn, mux)
+		c := start(conn.Conn, mux, conn.version)
 		defer context.AfterFunc(ctx, c.Close)()
 		<-c.Done()
 	}
 }
 
 // establish makes the handshake, whose last step is route.
-func establish(ctx context.Context, raw net.Conn, key secret.Secret, listening bool, route func(context.Context, net.Conn) error) (net.Conn, error) {
+func establish(ctx context.Context, raw net.Conn, key secret.Secret, listening bool, offer byte, route func(context.Context, *agreed) error) (_ *agreed, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, err := encrypt(socket.Wrap(raw), key, listening)
+	conn := new(agreed)
+	conn.Conn, err = encrypt(socket.Wrap(raw), key, listening)
 	if err == nil {
-		err = authenticate(conn, key, listening)
+		conn.version, err = authenticate(conn, key, listening, offer)
 	}
 	if err == nil {
 		err = route(ctx, conn)
@@ -155,24 +165,25 @@ func encrypt(raw net.Conn, key secret.Secret, listening bool) (net.Conn, error) 
 
 var errWrongSecret = errors.New("the peer has another cluster secret")
 
-// authenticate has each side prove that it knows the secret.
-func authenticate(conn net.Conn, key secret.Secret, listening bool) error {
-	ours := append([]byte(magic), Version)
+// authenticate has each side prove that it knows the secret, and returns the lower of the two versions offered.
+// Only the later program can know whether it works with the earlier, so that one decides.
+func authenticate(conn net.Conn, key secret.Secret, listening bool, offer byte) (version byte, err error) {
+	ours := append([]byte(magic), offer)
 	ours = append(ours, rand.Text()[:nonceSize]...)
 	theirs, err := exchange(conn, ours, listening)
 	switch {
 	case err != nil:
-		return err
+		return 0, err
 	case string(theirs[:len(magic)]) != magic:
-		return errors.New("the peer is not a Sluice node")
-	case theirs[len(magic)] != Version:
-		return fmt.Errorf("the peer speaks link version %d, this node version %d", theirs[len(magic)], Version)
+		return 0, errors.New("the peer is not a Sluice node")
+	case theirs[len(magic)] < OldestVersion:
+		return 0, fmt.Errorf("the peer speaks link version %d, and this node none before %d", theirs[len(magic)], OldestVersion)
 	}
 	proof, err := exchange(conn, key.Derive(fmt.Sprintf("link proof %v %v %v", listening, ours, theirs)), listening)
 	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprintf("link proof %v %v %v", !listening, theirs, ours))) {
-		return errWrongSecret
+		return 0, errWrongSecret
 	}
-	return err
+	return min(offer, theirs[len(magic)]), err
 }
 
 // exchange swaps two messages of one size. The dialling side speaks first.

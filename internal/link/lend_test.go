@@ -25,7 +25,7 @@ func (collector) Closed(error)                     {}
 // Gathered rows go to every shard, and must not be copied for each.
 func TestALargePartIsSentFromWhereItLies(t *testing.T) {
 	near, far := net.Pipe()
-	sender := start(near, nil)
+	sender := start(near, nil, Version)
 	defer sender.Close()
 	heard := make(collector, 4)
 	stream, err := sender.Open(heard)
@@ -42,7 +42,7 @@ func TestALargePartIsSentFromWhereItLies(t *testing.T) {
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(len(large)) {
 		t.Errorf("sending took %d bytes", after.TotalAlloc-before.TotalAlloc)
 	}
-	defer start(far, &Mux{streams: [256]func(*Stream) Handler{16: func(*Stream) Handler { return heard }}}).Close()
+	defer start(far, &Mux{streams: [256]func(*Stream) Handler{16: func(*Stream) Handler { return heard }}}, Version).Close()
 	for i, m := range messages {
 		if got := <-heard; !bytes.Equal(got, append(append([]byte{1}, m...), '.')) {
 			t.Errorf("message %d came as %d other bytes", i, len(got))

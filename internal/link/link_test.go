@@ -117,7 +117,7 @@ func TestOnlyTheClustersSecretOpensALink(t *testing.T) {
 	for dialling, want := range map[secret.Secret]error{key: nil, secret.Generate(): errWrongSecret} {
 		a, b := net.Pipe()
 		go accept(t.Context(), b, key, testMux())
-		conn, err := establish(t.Context(), a, dialling, false, func(_ context.Context, conn net.Conn) error { return askRoute(conn, "") })
+		conn, err := establish(t.Context(), a, dialling, false, Version, func(_ context.Context, conn *agreed) error { return askRoute(conn, "") })
 		if !errors.Is(err, want) {
 			t.Errorf("encrypted: got %v, want %v", err, want)
 		}
@@ -131,7 +131,7 @@ func TestASilentPeerBreaksALinkWithOpenStreams(t *testing.T) {
 	a, b := net.Pipe()
 	go func() { _, _ = io.Copy(io.Discard, b) }()
 	in := newInbox()
-	s, err := start(a, nil).Open(in)
+	s, err := start(a, nil, Version).Open(in)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,7 @@ import (
 // A handshake ends with a route, behind its length. It is empty for a link to whoever listens. A Named
 // address without the host asks for the listener by its name, and any other for a relay: the listener then makes
 // a handshake with the node there, and from then on only copies. Pings therefore test the whole way.
-// The listener accepts a route with one byte, and refuses it by hanging up.
+// The listener accepts a route with the version of the whole way, and refuses it by hanging up.
 
 var errNoRoute = errors.New("the node there is not the one that was asked for, or cannot relay to it")
 
@@ -28,22 +28,22 @@ func SplitNamed(named string) (name, addr string) {
 	return named[:max(at, 0)], named[at+1:]
 }
 
-func askRoute(conn net.Conn, route string) error {
+func askRoute(conn *agreed, route string) error {
 	if len(route) > math.MaxUint16 {
 		return errNoRoute
 	}
 	_, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(route))), route...))
 	if err == nil && route != "" {
-		_, err = io.ReadFull(conn, make([]byte, 1))
+		err = binary.Read(conn, binary.BigEndian, &conn.version)
 	}
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || conn.version < OldestVersion {
 		return errNoRoute
 	}
 	return err
 }
 
 // route reads a route, and returns the onward connection if it asks for one.
-func (m *Mux) route(ctx context.Context, conn net.Conn, key secret.Secret) (onward net.Conn, err error) {
+func (m *Mux) route(ctx context.Context, conn *agreed, key secret.Secret) (onward *agreed, err error) {
 	var size [2]byte
 	if _, err := io.ReadFull(conn, size[:]); err != nil || size == [2]byte{} {
 		return nil, err
@@ -56,11 +56,12 @@ func (m *Mux) route(ctx context.Context, conn net.Conn, key secret.Secret) (onwa
 		if m.Relays == nil || !m.Relays(string(route)) {
 			return nil, errNoRoute
 		}
-		if onward, err = connect(ctx, string(route), "", key); err != nil {
+		if onward, err = connect(ctx, string(route), "", key, conn.version); err != nil {
 			return nil, errNoRoute
 		}
+		conn.version = onward.version
 	}
-	_, err = conn.Write(size[:1])
+	_, err = conn.Write([]byte{conn.version})
 	return onward, err
 }
 

@@ -23,12 +23,21 @@ type Wordy interface {
 // Texts numbers the texts that one side of a link has sent, so that each crosses only once.
 // When it is full it starts afresh. Definitions are frames of their own, so a message that nobody decodes does no harm.
 type Texts struct {
+	version byte
 	numbers map[string]uint32
 	bytes   int
 	// definitions are the frames that must precede the message being encoded.
 	definitions []byte
 	// loans are the parts of that message which are not copied.
 	loans []loan
+}
+
+// Version returns that of the link which the message is for, or the newest if there is none.
+func (t *Texts) Version() int {
+	if t == nil || t.version == 0 {
+		return Version
+	}
+	return int(t.version)
 }
 
 // loan is bytes that belong before an offset in a link's buffer.

@@ -47,8 +47,9 @@ type Config struct {
 type Status struct {
 	Name string `json:"name"`
 	// Ready says that the node has caught up and is part of a quorum, and keeps up with it.
-	Ready  bool `json:"ready"`
-	Oracle bool `json:"oracle"`
+	Ready   bool             `json:"ready"`
+	Oracle  bool             `json:"oracle"`
+	Rollout topology.Rollout `json:"rollout"`
 }
 
 // AskStatus asks the meta node at addr.
@@ -100,14 +101,14 @@ func Run(ctx context.Context, c Config) error {
 	records := topology.NewServer(c.Layout, node, node.Addrs, mux)
 	ticks := oracle.NewServer(c.Addr, node.Addrs, node, dialer, mux)
 	link.HandleCall(mux, callStatus, func(context.Context, struct{}) (Status, error) {
-		return Status{Name: c.Name, Ready: records.Current(), Oracle: ticks.Holds()}, nil
+		return Status{Name: c.Name, Ready: records.Current(), Oracle: ticks.Holds(), Rollout: records.Rollout()}, nil
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
 	go cores.Follow(ctx)
 	group.Go(func() error { return link.Serve(ctx, listener, c.Secret, mux) })
 	group.Go(func() error { return node.Run(ctx) })
-	group.Go(func() error { return records.Run(ctx) })
+	group.Go(func() error { return records.Run(ctx, c.Addr) })
 	group.Go(func() error { return ticks.Run(ctx) })
 	return group.Wait()
 }

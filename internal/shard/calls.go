@@ -101,6 +101,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	link.HandleCall(mux, methodLag, n.answerLag)
 	link.HandleCall(mux, methodTail, n.answerTail)
+	link.HandleCall(mux, methodInstall, n.answerInstall)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)
 	n.service.Register(mux)

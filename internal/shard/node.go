@@ -59,6 +59,8 @@ type node struct {
 	// leasedUntil is on the clock of alarm.Now.
 	leasedUntil atomic.Int64
 	full        atomic.Bool
+	// installs says that the latest term which this member led began by installing its program's catalog.
+	installs atomic.Bool
 	fitness
 	upkeep    upkeep
 	parenting parenting
@@ -154,6 +156,9 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 // live takes part in the shard until ctx ends, another node replaces this one, or its directory is deleted.
 func (n *node) live(ctx context.Context, install postgres.Install, home *home) (err error) {
 	layout, err := n.topology.Await(ctx)
+	if err == nil {
+		err = layout.Level.Admit() // before it touches its files
+	}
 	if err != nil {
 		return err
 	}

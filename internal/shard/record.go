@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -44,7 +45,7 @@ func (n *node) update(ctx context.Context, shard topology.Shard, change func(*to
 
 // enrol gives this node the member's next incarnation, tells began of it, and waits until the shard has all its members.
 func (n *node) enrol(ctx context.Context, home *home, size int, began func(incarnation uint64)) (election.ID, election.Record, error) {
-	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone}
+	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone, Version: link.Version}
 	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
 	led := false
 	shard, err := n.topology.Read(ctx, n.Shard)
@@ -80,6 +81,9 @@ func (n *node) enrol(ctx context.Context, home *home, size int, began func(incar
 	}
 	if err := home.save(); err != nil {
 		slog.Warn("cannot write "+identityFile, "error", err) // a member with a full disk must still start
+	}
+	if _, err := n.topology.Admit(ctx); err != nil {
+		return election.ID{}, election.Record{}, err
 	}
 	// A member's index is its place among all the names. No term is taken before they are known.
 	for len(shard.Members) < size {

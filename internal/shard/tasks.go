@@ -274,10 +274,11 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 			return nil
 		})
 	}
+	n.installs.Store(n.topology.Current().Level.Installs())
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
 		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Rounds: n.startRounds(ctx, task.Term), AwaitBarrier: awaitBarrier, Ready: ready,
-		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead,
+		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead, KeepsCatalog: !n.installs.Load(),
 	})
 }
 

@@ -295,6 +295,10 @@ func (b plantedBug) overlay(t *testing.T) string {
 	if pace, ok := map[string]string{unflushedCommits: "min(max(share, 1), 1)", flushedCommits: "min(max(share, 0), 0)"}[b.name]; ok {
 		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max(share, 0), 1)", new: pace}.plant(t, dir, replaced)
 	}
+	return writeOverlay(t, dir, replaced)
+}
+
+func writeOverlay(t *testing.T, dir string, replaced map[string]string) string {
 	overlay := filepath.Join(dir, "overlay.json")
 	mapping, _ := json.Marshal(map[string]any{"Replace": replaced})
 	// PostgreSQL may be started through the program, as another user.
@@ -314,7 +318,7 @@ func (b plantedBug) plant(t *testing.T, dir string, replaced map[string]string) 
 	testcluster.Check(t, os.WriteFile(replaced[path], []byte(strings.Replace(string(source), b.old, b.new, 1)), 0o644))
 }
 
-func (b plantedBug) goBuild(t *testing.T, overlay string, args ...string) {
+func goBuild(t *testing.T, overlay string, args ...string) {
 	build := exec.Command("go", append([]string{"build", "-buildvcs=false", "-overlay", overlay}, args...)...)
 	build.Dir = "../.."
 	if output, err := build.CombinedOutput(); err != nil {
@@ -322,10 +326,9 @@ func (b plantedBug) goBuild(t *testing.T, overlay string, args ...string) {
 	}
 }
 
-func (b plantedBug) build(t *testing.T) (program string) {
-	overlay := b.overlay(t)
+func buildOver(t *testing.T, overlay string) (program string) {
 	program = filepath.Join(filepath.Dir(overlay), "sluice")
-	b.goBuild(t, overlay, "-ldflags=-w", "-o", program, "./cmd/sluice")
+	goBuild(t, overlay, "-ldflags=-w", "-o", program, "./cmd/sluice")
 	return program
 }
 
@@ -334,7 +337,7 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			bug.goBuild(t, bug.overlay(t), "./"+filepath.Dir(bug.file))
+			goBuild(t, bug.overlay(t), "./"+filepath.Dir(bug.file))
 		})
 	}
 }
@@ -352,7 +355,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if install, err := postgres.Find(""); bug.name == futureStates && err == nil && install.Version < 17 {
 				t.Skip("needs PostgreSQL 17 or later in SLUICE_PG_BIN")
 			}
-			program := bug.build(t)
+			program := buildOver(t, bug.overlay(t))
 			testcluster.Lengthen(t, func(factor int) error {
 				flags := duration.ReplaceAllStringFunc(bug.flags, func(given string) string {
 					d, _ := time.ParseDuration(given)

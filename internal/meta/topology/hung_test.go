@@ -24,7 +24,8 @@ func (r *replica) Get(ctx context.Context, key string) (store.Record, error) {
 	if r.hangs.Load() {
 		<-ctx.Done()
 	}
-	return store.Record{Key: key, Revision: 1}.With(testLayout), ctx.Err()
+	values := map[string]any{keyLayout: testLayout, keyLevel: Level{Current: link.Version}, keyMeta: link.Version}
+	return store.Record{Key: key, Revision: 1}.With(values[key]), ctx.Err()
 }
 
 func (r *replica) Swap(context.Context, store.Record) (store.Record, bool, error) {
@@ -59,7 +60,7 @@ func TestWatcherLeavesANodeWhoseDiskHangs(t *testing.T) {
 		mux := link.NewMux()
 		servers[i] = NewServer(testLayout, &replicas[i], func() []string { return addrs }, mux)
 		go func() { _ = link.Serve(ctx, listener, key, mux) }()
-		go func() { _ = servers[i].Run(ctx) }()
+		go func() { _ = servers[i].Run(ctx, "") }()
 	}
 	dialer := link.NewDialer(key)
 	defer dialer.Close()

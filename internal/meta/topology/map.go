@@ -24,6 +24,7 @@ type Map struct {
 	// Shards has an entry for every shard, also for one that no member has joined or that a split is still making.
 	Shards   []Shard
 	Gateways []Gateway
+	Level    Level
 }
 
 // Shard is the record of one shard.
@@ -64,6 +65,8 @@ type Member struct {
 	Zone string `json:"zone,omitempty"`
 	// Incarnation rises each time a node starts under this name. Earlier ones no longer count.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// Version is the link.Version of that node's program.
+	Version int `json:"version,omitempty"`
 }
 
 // LinkName tells a member from all other nodes that have the cluster's secret.
@@ -84,6 +87,8 @@ type Gateway struct {
 	Name string `json:"name"`
 	// Addr takes clients.
 	Addr string `json:"addr"`
+	// Version is the link.Version of its program.
+	Version int `json:"version,omitempty"`
 }
 
 // Member returns the member with the given name.
@@ -118,6 +123,7 @@ func (m *Map) Primary(shard int) (addr string, term uint64, ok bool) {
 type changes struct {
 	Revision int64         `json:"revision"`
 	Layout   Layout        `json:"layout"`
+	Level    Level         `json:"level"`
 	Shards   map[int]Shard `json:"shards,omitempty"`
 	// Gateways is null if none changed, and else all of them.
 	Gateways []Gateway `json:"gateways"`
@@ -136,7 +142,7 @@ func (m *Map) with(c changes) *Map {
 	for i := range c.Shards {
 		count = max(count, i+1)
 	}
-	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Founded: c.Layout.Shards, Shards: make([]Shard, count), Gateways: m.Gateways}
+	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Founded: c.Layout.Shards, Shards: make([]Shard, count), Gateways: m.Gateways, Level: c.Level}
 	copy(next.Shards, m.Shards)
 	for i, s := range c.Shards {
 		next.Shards[i] = s

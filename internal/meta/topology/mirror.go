@@ -21,12 +21,15 @@ type mirror struct {
 	gateways   map[string]Gateway
 	gatewaysAt int64
 	watermarks map[int]uint32
+	level      Level
+	// metaVersions are by address.
+	metaVersions map[string]int
 }
 
 func newMirror() *mirror {
 	return &mirror{
 		changed: make(chan struct{}), shards: map[int]Shard{},
-		gateways: map[string]Gateway{}, watermarks: map[int]uint32{},
+		gateways: map[string]Gateway{}, watermarks: map[int]uint32{}, metaVersions: map[string]int{},
 	}
 }
 
@@ -51,6 +54,10 @@ func (m *mirror) applyOne(r store.Record) (err error) {
 	case strings.HasPrefix(r.Key, keyWatermark):
 		m.watermarks[shard], err = store.Decode[uint32](r)
 		return err
+	case r.Key == keyLevel:
+		m.level, err = store.Decode[Level](r)
+	case strings.HasPrefix(r.Key, keyMeta):
+		m.metaVersions[r.Key[len(keyMeta):]], err = store.Decode[int](r)
 	case strings.HasPrefix(r.Key, keyShard):
 		m.shards[shard], err = decodeShard(r)
 	case strings.HasPrefix(r.Key, keyGateway):
@@ -99,7 +106,7 @@ func (m *mirror) await(ctx context.Context, since int64) changes {
 func (m *mirror) after(since int64) (changes, <-chan struct{}) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	news := changes{Revision: m.revision}
+	news := changes{Revision: m.revision, Level: m.level}
 	if m.revision <= since {
 		return news, m.changed
 	}

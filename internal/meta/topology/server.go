@@ -18,6 +18,8 @@ import (
 const (
 	keyPrefix    = "topology/"
 	keyLayout    = keyPrefix + "layout"
+	keyLevel     = keyPrefix + "level"
+	keyMeta      = keyPrefix + "meta/"
 	keyShard     = keyPrefix + "shard/"
 	keyGateway   = keyPrefix + "gateway/"
 	keyWatermark = keyPrefix + "watermark/"
@@ -56,6 +58,9 @@ func NewServer(layout Layout, records store.Store, metas func() []string, mux *l
 	handle(s, mux, callRegister, s.register)
 	handle(s, mux, callGateway, s.putGateway)
 	handle(s, mux, callWatermark, s.publishWatermark)
+	handle(s, mux, callLevel, s.readLevel)
+	handle(s, mux, callBeginRaise, s.beginRaise)
+	handle(s, mux, callEndRaise, s.endRaise)
 	return s
 }
 
@@ -90,8 +95,9 @@ func (s *Server) prove(ctx context.Context) {
 	}
 }
 
-// Run follows the store until ctx ends. It fails if the cluster was made with another layout.
-func (s *Server) Run(ctx context.Context) error {
+// Run follows the store until ctx ends. It fails if the cluster was made with another layout,
+// or its level rules this program out. The node is at addr.
+func (s *Server) Run(ctx context.Context, addr string) error {
 	go s.prove(ctx)
 	for ; ctx.Err() == nil; time.Sleep(retryDelay) {
 		_, err := store.Update(ctx, s.store, keyLayout, func(stored *Layout, revision int64) (bool, error) {
@@ -102,6 +108,9 @@ func (s *Server) Run(ctx context.Context) error {
 			*stored = s.layout
 			return revision == 0, nil
 		})
+		if err == nil {
+			err = s.enter(ctx, addr)
+		}
 		if errors.As(err, new(Refusal)) {
 			return err
 		}

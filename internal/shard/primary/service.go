@@ -76,6 +76,8 @@ type Term struct {
 	ShowsCut func(ctx context.Context, source, message string) bool
 	// FirstDead returns the backend whose death has crashed PostgreSQL, or 0. It waits for one until the context ends.
 	FirstDead func(context.Context) int
+	// KeepsCatalog leaves the shard with the catalog of the last release, which other nodes may still run.
+	KeepsCatalog bool
 	// Ready is called once requests are being served.
 	Ready func()
 }

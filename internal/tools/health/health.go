@@ -53,6 +53,8 @@ type Report struct {
 	Shared  []Sharing `json:"shared,omitempty"`
 	// Archive is nil unless shard 0 has a primary with an archive.
 	Archive *backup.Progress `json:"archive,omitempty"`
+	// Rollout is nil unless a meta node is healthy.
+	Rollout *topology.Rollout `json:"rollout,omitempty"`
 }
 
 // Node is one node's part of a Report.
@@ -71,6 +73,8 @@ type Node struct {
 	Oracle  bool   `json:"oracle,omitempty"`
 	// Member is nil unless Role is Shard.
 	*Member
+
+	rollout topology.Rollout
 }
 
 // Member is what only a shard node has.
@@ -111,6 +115,9 @@ func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
 	r.Shared = r.findSharing()
 	if first, ok := r.Primary(0); ok {
 		r.Archive = first.archive
+	}
+	if first, ok := r.find(func(n Node) bool { return n.Role == Meta && n.Healthy }); ok {
+		r.Rollout = &first.rollout
 	}
 }
 
@@ -165,7 +172,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 	case Meta:
 		var s meta.Status
 		if s, err = meta.AskStatus(ctx, dialer, n.Addr); err == nil {
-			n.Name, n.Healthy, n.Oracle, n.State = s.Name, s.Ready, s.Oracle, metaState(s)
+			n.Name, n.Healthy, n.Oracle, n.State, n.rollout = s.Name, s.Ready, s.Oracle, metaState(s), s.Rollout
 		}
 	}
 	if err != nil {
@@ -271,6 +278,9 @@ func (r Report) Print(w io.Writer) error {
 	}
 	if r.Archive != nil {
 		fmt.Fprintln(table, r.Archive)
+	}
+	if r.Rollout != nil && r.Rollout.Newest > r.Rollout.Level.Current {
+		fmt.Fprintln(table, describeRollout(*r.Rollout))
 	}
 	fmt.Fprintf(table, "Transactions in doubt: %d\n", r.InDoubt)
 	for _, dsn := range r.DSNs {

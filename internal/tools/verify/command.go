@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,7 +27,7 @@ import (
 
 type options struct {
 	spec                    local.Spec
-	dir, json               string
+	dir, json, upgradeTo    string
 	dsns, faults            []string
 	duration                time.Duration
 	count, splits, restores int
@@ -76,6 +77,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.IntVar(&o.splits, "splits", 2, "the most shards that the shard-split faults add, up to three times --shards")
 	f.IntVar(&o.restores, "restores", 0, "keep an archive, and afterwards restore to this many random moments and check each")
 	f.StringSliceVar(&o.faults, "faults", []string{"all"}, "the faults to inject: names, beginnings of names such as kill, all or none")
+	f.StringVar(&o.upgradeTo, "upgrade-to", "", "between the faults, move half the nodes to this `program` and back, and then upgrade to it")
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
 	f.IntVar(&o.exporters, "exporters", 2, "clients that stream large results")
@@ -104,6 +106,9 @@ func (o *options) run(ctx context.Context) error {
 	if o.restores < 0 || o.restores > 0 && len(o.dsns) > 0 {
 		return errors.New("--restores must not be negative, and cannot go with --dsn")
 	}
+	if err := o.findUpgrade(); err != nil {
+		return err
+	}
 	if o.seed == 0 {
 		o.seed = uint64(rand.Uint32())
 	}
@@ -119,6 +124,20 @@ func (o *options) run(ctx context.Context) error {
 		return o.restartInSandbox(ctx)
 	}
 	return o.verify(ctx)
+}
+
+func (o *options) findUpgrade() (err error) {
+	if o.upgradeTo == "" {
+		return nil
+	}
+	if len(o.dsns) > 0 || o.restores > 0 {
+		return errors.New("--upgrade-to cannot go with --dsn or --restores")
+	}
+	if o.upgradeTo, err = exec.LookPath(o.upgradeTo); err != nil {
+		return fmt.Errorf("--upgrade-to: %w", err)
+	}
+	o.upgradeTo, err = filepath.Abs(o.upgradeTo)
+	return err
 }
 
 func (o *options) chooseKinds() error {

@@ -86,7 +86,9 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 		figures.Waits = append(figures.Waits, waits[i].Seconds())
 		slices.Sort(figures.Waits)
 		if figures.Count++; fault.Shard >= 0 {
-			figures.Outages = append(figures.Outages, outage(fault).Seconds())
+			for end := fault.Shard + max(fault.Shards, 1); fault.Shard < end; fault.Shard++ {
+				figures.Outages = append(figures.Outages, outage(fault).Seconds())
+			}
 			slices.Sort(figures.Outages)
 		}
 	}

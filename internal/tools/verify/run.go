@@ -66,8 +66,8 @@ func (o *options) verify(ctx context.Context) (err error) {
 }
 
 func (o *options) newCluster(dir string) (*faults.Injector, error) {
-	injector := &faults.Injector{Kinds: o.kinds, Splits: o.parents, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
-	injector.Needed = []string{dir, o.spec.PostgresBin, os.Getenv("SLUICE_PG_BIN")}
+	injector := &faults.Injector{Kinds: o.kinds, Splits: o.parents, UpgradeTo: o.upgradeTo, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
+	injector.Needed = []string{dir, o.upgradeTo, o.spec.PostgresBin, os.Getenv("SLUICE_PG_BIN")}
 	if err := os.Chmod(dir, 0o755); err != nil { // PostgreSQL may run as another user
 		return nil, err
 	}

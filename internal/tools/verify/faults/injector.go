@@ -52,8 +52,10 @@ type Injector struct {
 	Kinds  []Kind
 	// Splits lists the shards that faults may split, in order.
 	Splits []int
-	Rand   *rand.Rand
-	Log    io.Writer
+	// UpgradeTo, if set, is the program that the cluster is upgraded to between the first faults.
+	UpgradeTo string
+	Rand      *rand.Rand
+	Log       io.Writer
 
 	// Faults, Crashes, Stuck and FalseAlarms are for the history.
 	Faults                      []history.Fault
@@ -67,7 +69,9 @@ type Injector struct {
 	alarms     map[string]*alarms
 	smallDisks []string
 	mounts     []string
-	meanwhile  func() // a second fault, for the next hold
+	round      []Kind          // the kinds that have yet to get their turn
+	upgraded   map[string]bool // nodes that run UpgradeTo
+	meanwhile  func()          // a second fault, for the next hold
 }
 
 // Start starts every node, and waits until all are healthy.
@@ -110,21 +114,30 @@ func (j *Injector) mount(dir string) error {
 // the time is up. It goes through the kinds in shuffled rounds, so each gets its turn.
 func (j *Injector) Run(ctx context.Context, load Load, until history.Time, count int) error {
 	j.load = load
-	var round []Kind
-	for j.hold(ctx, 500, 1500); len(j.Kinds) > 0 && ctx.Err() == nil && load.Now() < until; j.hold(ctx, 300, 1000) {
-		if len(round) == 0 {
-			round = slices.Clone(j.Kinds)
-			j.Rand.Shuffle(len(round), func(a, b int) { round[a], round[b] = round[b], round[a] })
-		}
-		if err := j.inject(ctx, round[0]); err != nil {
+	if j.UpgradeTo != "" {
+		if err := j.upgrade(ctx); err != nil || len(j.Stuck) > 0 {
 			return err
 		}
-		if round = round[1:]; len(j.Stuck) > 0 || len(j.Faults) == count {
+	}
+	for j.hold(ctx, 500, 1500); len(j.Kinds) > 0 && ctx.Err() == nil && load.Now() < until; j.hold(ctx, 300, 1000) {
+		if err := j.inject(ctx, j.nextKind()); err != nil {
+			return err
+		}
+		if len(j.Stuck) > 0 || count > 0 && len(j.Faults) >= count {
 			return nil
 		}
 	}
 	alarm.Sleep(ctx, until-load.Now())
 	return nil
+}
+
+func (j *Injector) nextKind() (kind Kind) {
+	if len(j.round) == 0 {
+		j.round = slices.Clone(j.Kinds)
+		j.Rand.Shuffle(len(j.round), func(a, b int) { j.round[a], j.round[b] = j.round[b], j.round[a] })
+	}
+	kind, j.round = j.round[0], j.round[1:]
+	return kind
 }
 
 func (j *Injector) inject(ctx context.Context, kind Kind) error {
@@ -257,8 +270,9 @@ func (j *Injector) start(name string) error { return j.startAt(name, name) }
 
 // startAt starts a node at the addresses of the one named place.
 func (j *Injector) startAt(name, place string) error {
+	cluster := j.clusterFor(name)
 	if j.Sandbox == nil {
-		return j.Cluster.StartAt(name, place)
+		return cluster.StartAt(name, place)
 	}
 	member := slices.ContainsFunc(j.Cluster.Nodes(), func(n local.Node) bool { return n.Name == name && n.Role == health.Shard })
 	if member {
@@ -268,14 +282,14 @@ func (j *Injector) startAt(name, place string) error {
 	}
 	return j.Sandbox.within(place, func() error {
 		if name == spiller && j.hasKind("full-spill") {
-			return j.Cluster.Start(name, spillerBuffer)
+			return cluster.Start(name, spillerBuffer)
 		}
 		if member {
 			if err := replaceMemory(j.memoryOf(name), j.Needed); err != nil {
 				return err
 			}
 		}
-		return j.Cluster.StartAt(name, place)
+		return cluster.StartAt(name, place)
 	})
 }
 

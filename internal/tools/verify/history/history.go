@@ -172,9 +172,11 @@ type Fault struct {
 	// Gateways lists the gateways that it struck.
 	Gateways []int `json:"gateways,omitempty"`
 	// Shard is the shard whose primary it struck, or -1.
-	Shard int  `json:"shard"`
-	Start Time `json:"start"`
-	End   Time `json:"end"`
+	Shard int `json:"shard"`
+	// Shards is how many, from Shard on, if it struck several.
+	Shards int  `json:"shards,omitempty"`
+	Start  Time `json:"start"`
+	End    Time `json:"end"`
 }
 
 func (t *Txn) String() string {
