@@ -42,7 +42,8 @@ func TestFailoverBesideALaggardTakesNoCopy(t *testing.T) {
 	s.check()
 }
 
-// One standby replays for a twentieth of the time.
+// One standby replays for a twentieth of the time, so beside a free writer its lag would only grow. A writer may get
+// ahead while the machine leaves the node or the standby no time, and must then be held until the standby has gained again.
 func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
 	s := newScene(t)
 	postgres, slow, replay := directly(t, s.primary), directly(t, s.second), processes(s.second, "startup")
@@ -56,11 +57,19 @@ func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
 			alarm.Sleep(ctx, 5*time.Millisecond)
 		}
 	})
-	postgres.Run(fill, 300)
-	behind := slow.Int("SELECT ('%s'::pg_lsn - pg_last_wal_replay_lsn())::bigint >> 20", postgres.Run("SELECT pg_current_wal_insert_lsn()"))
+	const allowed, most = 160, 1500 // MiB
+	postgres.Run("BEGIN")
+	postgres.Run(fill, 200)
+	behind := most
+	for written := 200; written < most && behind > allowed; written += 100 {
+		postgres.Run(fill, 100)
+		behind = slow.Int("SELECT ('%s'::pg_lsn - pg_last_wal_replay_lsn())::bigint >> 20", postgres.Run("SELECT pg_current_wal_insert_lsn()"))
+		t.Logf("%d MiB behind", behind)
+	}
+	postgres.Run("COMMIT")
 	cancel()
 	slowing.Wait()
-	if t.Logf("%d MiB behind", behind); behind > 160 {
+	if behind > allowed {
 		t.Error("the writer was not held")
 	}
 	s.check()

@@ -39,10 +39,10 @@ const listWriters = `SELECT pg_current_wal_insert_lsn(), string_agg(pid || ':' |
 	UNION ALL SELECT pid, 'vacuum' FROM pg_stat_get_progress_info('VACUUM')) writers (pid, xid)`
 
 // FindWriters implements replicate.Primary.
-func (l *termLog) FindWriters(ctx context.Context) (wal.LSN, error) {
+func (l *termLog) FindWriters(ctx context.Context) (end wal.LSN, inBulk bool, err error) {
 	row, err := l.looker.query(ctx, l.term, listWriters)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	before, found := l.lastWriters(), writers{}
 	for field := range strings.FieldsSeq(row[1]) {
@@ -50,13 +50,20 @@ func (l *termLog) FindWriters(ctx context.Context) (wal.LSN, error) {
 		w := writer{xid: xid}
 		w.pid, _ = strconv.Atoi(pid)
 		if first, known := before[w]; known {
-			found[w] = first
+			found[w], inBulk = first, inBulk || w.isBulk(first)
 		} else if used, err := processorTime(w.pid); err == nil {
 			found[w] = used
 		}
 	}
 	l.writers.Store(&found)
-	return wal.ParseLSN(row[0])
+	end, err = wal.ParseLSN(row[0])
+	return end, inBulk, err
+}
+
+// isBulk takes the processor time that it had used at first.
+func (w writer) isBulk(first time.Duration) bool {
+	used, err := processorTime(w.pid)
+	return err == nil && used >= first+bulkTime
 }
 
 func (l *termLog) lastWriters() writers { return *cmp.Or(l.writers.Load(), new(writers)) }
@@ -65,7 +72,7 @@ func (l *termLog) lastWriters() writers { return *cmp.Or(l.writers.Load(), new(w
 func (l *termLog) HoldWriters(ctx context.Context, d time.Duration) bool {
 	held := map[*os.Process]time.Duration{}
 	for w, first := range l.lastWriters() {
-		if used, err := processorTime(w.pid); err != nil || used < first+bulkTime {
+		if !w.isBulk(first) {
 			continue
 		}
 		if process, err := os.FindProcess(w.pid); err == nil {

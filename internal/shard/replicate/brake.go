@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -10,11 +11,15 @@ import (
 // All commits share one log. Whatever a bulk write puts there ahead of the standbys, each later commit waits for,
 // and so does a failover. So bulk writers are held while the log's end is too far ahead. See journal/lag.md.
 const (
-	// What is not durable may be leastBacklog, and as much as became durable in the last backlogTime.
+	// What is not durable may be leastBacklog, and what becomes durable in two round trips and queueTime.
+	// That speed is measured over backlogTime, which also bounds their sum.
 	leastBacklog = 2 << 20
+	queueTime    = 40 * time.Millisecond
 	backlogTime  = 200 * time.Millisecond
-	// replayLag is how far a standby's replay may fall behind.
-	replayLag = 64 << 20
+	// replayLag is how far a standby's replay may fall behind. The part beyond freeLag is drawn from the writers' credit.
+	replayLag  = 64 << 20
+	mostCredit = 32 << 20
+	freeLag    = replayLag - mostCredit
 	// A standby that has got nowhere for stallTime holds nobody back.
 	stallTime = time.Second
 	// Nor does one that falls further behind for so many seconds in a row, as when short transactions alone outrun it.
@@ -41,17 +46,21 @@ type sample struct {
 
 type follower struct {
 	Progress
+	awaited bool
 	movedAt time.Duration
 	// slack is the lag that it is allowed. One that comes from far behind must only gain on the log.
 	slack wal.LSN
+	// spent is what bulk writers have drawn from their credit, by writing beyond the slack. Half of the standby's
+	// progress pays it back, so that is their share even when short transactions alone use the slack up.
+	spent wal.LSN
 	// checked is the log's end at the last whole second, and replayed this standby's. losing counts those in a row in which it lost ground.
 	checked  sample
 	replayed wal.LSN
 	losing   int
 }
 
-// limit returns how far the log may reach now.
-func (b *brake) limit(now time.Duration, s *schedule) wal.LSN {
+// limit returns how far the log may reach now. It ends at end, and bulk writers have added so much since the last call.
+func (b *brake) limit(now time.Duration, s *schedule, end, added wal.LSN) wal.LSN {
 	if s.durable == 0 {
 		return math.MaxUint64 // the term serves nobody yet
 	}
@@ -59,13 +68,25 @@ func (b *brake) limit(now time.Duration, s *schedule) wal.LSN {
 		b.recent = b.recent[1:]
 	}
 	b.recent = append(b.recent, sample{now, s.durable})
-	limit := s.durable + leastBacklog + (s.durable - b.recent[0].lsn)
+	share := min(1, float64(2*s.standbys[s.eager].trip.least+queueTime)/float64(backlogTime))
+	limit := s.durable + leastBacklog + wal.LSN(share*float64(s.durable-b.recent[0].lsn))
 	for i, k := range s.standbys {
-		if f := &b.standbys[i]; f.follows(now, k, s.flushed) {
-			limit = min(limit, k.Replayed+f.slack)
+		f := &b.standbys[i]
+		if f.awaited = f.follows(now, k, s.flushed); f.awaited {
+			limit = min(limit, f.limit(end, added))
 		}
 	}
 	return limit
+}
+
+// usesCredit reports whether a standby is so far behind that bulk writers must be looked for, to count what they write.
+func (b *brake) usesCredit(end wal.LSN) bool {
+	return slices.ContainsFunc(b.standbys[:], func(f follower) bool { return f.awaited && end > f.Replayed+f.slack })
+}
+
+// isInDebt reports whether writers wait for credit. What the log grows by during such holds is not theirs.
+func (b *brake) isInDebt() bool {
+	return slices.ContainsFunc(b.standbys[:], func(f follower) bool { return f.awaited && f.spent >= mostCredit })
 }
 
 // follows takes a standby's progress, and reports whether writers should wait for it.
@@ -75,14 +96,26 @@ func (f *follower) follows(now time.Duration, k standby, flushed wal.LSN) bool {
 		f.movedAt = now
 	}
 	if isNew := before.Replayed == 0 || k.Replayed < before.Replayed; isNew || !k.attached || now > f.movedAt+stallTime {
-		f.slack = max(replayLag, flushed-k.Replayed)
+		f.slack = max(freeLag, flushed-k.Replayed)
 		return false
 	}
-	f.slack -= min((k.Replayed-before.Replayed)/2, f.slack-replayLag)
+	f.slack -= min((k.Replayed-before.Replayed)/2, f.slack-freeLag)
+	f.spent -= min((k.Replayed-before.Replayed)/2, f.spent)
 	return !f.isOutrun(now, flushed)
 }
 
-// isOutrun reports whether holds have failed to stop the standby's lag from growing. They would then only starve
+func (f *follower) limit(end, added wal.LSN) wal.LSN {
+	free := f.Replayed + f.slack
+	if end > free {
+		f.spent = min(f.spent+min(added, end-free), 2*mostCredit)
+	}
+	if f.spent < mostCredit {
+		return max(free, end) + mostCredit - f.spent
+	}
+	return max(free, min(end-1, free+mostCredit/2)) // holds grow longer only beyond that
+}
+
+// isOutrun reports whether the standby's lag grows by more than the bulk writers' share. Holds would then only starve
 // the writers, for as long as the load lasts. That verdict stands until it has caught up.
 func (f *follower) isOutrun(now time.Duration, flushed wal.LSN) bool {
 	lag := flushed - f.Replayed
@@ -91,7 +124,7 @@ func (f *follower) isOutrun(now time.Duration, flushed wal.LSN) bool {
 	}
 	if now >= f.checked.at+time.Second {
 		gained := f.Replayed - min(f.replayed, f.Replayed)
-		if isLosing := lag > f.slack+firmExcess && flushed-f.checked.lsn > gained+gained/8; isLosing {
+		if isLosing := lag > f.slack+mostCredit+firmExcess && flushed-f.checked.lsn > gained+gained/2+gained/8; isLosing {
 			f.losing++
 		} else if f.losing < losingSeconds {
 			f.losing = 0

@@ -19,6 +19,7 @@ type bulk struct {
 	speed wal.LSN
 	// others is what short transactions write in a second. They are never held.
 	others wal.LSN
+	added  wal.LSN
 	rates  [members]wal.LSN
 }
 
@@ -37,9 +38,12 @@ func during(d time.Duration, rate wal.LSN) wal.LSN { return wal.LSN(d.Seconds() 
 func (b *bulk) run(d time.Duration) (written, backlog wal.LSN) {
 	const moment = 500 * time.Microsecond
 	for end := b.now + d; b.now < end; {
-		running, hold := lookTime, holdFor(b.flushed, b.limit(b.now, &b.schedule))
+		running, hold := lookTime, holdFor(b.flushed, b.limit(b.now, &b.schedule, b.flushed, b.added))
 		if hold > 0 {
 			running = moment
+		}
+		if b.added = during(running, b.speed) + during(running+hold, b.others); b.speed == 0 || hold > 0 && b.isInDebt() {
+			b.added = 0
 		}
 		b.now += running + hold
 		for i, rate := range b.rates {
@@ -64,7 +68,7 @@ func TestBulkWriterGoesAtThePaceOfTheSlowest(t *testing.T) {
 		if possible := during(time.Minute, min(speed, first, second)); written < possible*9/10 {
 			t.Errorf("it wrote %d of %d", written, possible)
 		}
-		if backlog > 16*megabyte+during(300*time.Millisecond, max(first, second)) {
+		if backlog > 16*megabyte+during(100*time.Millisecond, max(first, second)) {
 			t.Errorf("a commit waited behind %d bytes", backlog)
 		}
 		if lag := max(b.lag(1), b.lag(2)); lag > replayLag+20*megabyte {
@@ -96,6 +100,21 @@ func TestStandbyThatShortTransactionsOutrunStarvesNoWriter(t *testing.T) {
 	b.speed = 50 * megabyte
 	if written, _ := b.run(time.Second); written < 45*megabyte {
 		t.Errorf("it wrote %d MB", written/megabyte)
+	}
+}
+
+func TestStandbyThatBarelyKeepsUpLeavesWritersAShare(t *testing.T) {
+	const rate = 10 * megabyte
+	b := newBulk(0, 400*megabyte, rate)
+	b.others = rate + rate/10
+	b.run(80 * time.Second)
+	b.others, b.speed = rate-rate/50, 50*megabyte
+	if written, _ := b.run(200 * time.Millisecond); written < during(190*time.Millisecond, b.speed) {
+		t.Errorf("a short write got only %d kB done", written>>10)
+	}
+	b.run(10 * time.Second)
+	if written, _ := b.run(10 * time.Second); written < 3*rate || written > 7*rate {
+		t.Errorf("a long one wrote %d MB in ten seconds, and not about half of what the standby replayed", written/megabyte)
 	}
 }
 

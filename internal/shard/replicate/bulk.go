@@ -30,9 +30,9 @@ func (s *Stream) paceWriters(timer *alarm.Alarm) {
 	var connect sync.Once
 	for timer.Set(alarm.Now() + probeTime); timer.Wait(); timer.Set(alarm.Now() + probeTime) {
 		// On a busy machine a bulk write could be over before a first look had its backend. A failure here leaves it to that look.
-		connect.Do(func() { _, _ = s.config.Primary.FindWriters(s.ctx) })
+		connect.Do(func() { _, _, _ = s.config.Primary.FindWriters(s.ctx) })
 		// No commit tells of a bulk write's WAL, and a look at the files costs less than a query.
-		if limit, flushed := s.limit(&b); flushed > limit || s.whileOpen(func() bool { return isWritten(files, flushed+leastBacklog/2) }) {
+		if limit, flushed := s.limit(&b, 0, 0); flushed > limit || b.usesCredit(flushed) || s.whileOpen(func() bool { return isWritten(files, flushed+leastBacklog/2) }) {
 			s.watchBulk(&b)
 		}
 	}
@@ -46,10 +46,10 @@ func (s *Stream) whileOpen(test func() bool) (passed bool) {
 	return passed
 }
 
-func (s *Stream) limit(b *brake) (limit, flushed wal.LSN) {
+func (s *Stream) limit(b *brake, end, added wal.LSN) (limit, flushed wal.LSN) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return b.limit(alarm.Now(), &s.schedule), s.schedule.flushed
+	return b.limit(alarm.Now(), &s.schedule, max(end, s.schedule.flushed), added), s.schedule.flushed
 }
 
 // isWritten reports whether the page that holds a position is in its file. A recycled file has an earlier address there.
@@ -63,7 +63,7 @@ func isWritten(files *Segments, at wal.LSN) bool {
 // watchBulk returns when the log grows slowly again. A look can take long, and writers must not run free meanwhile.
 func (s *Stream) watchBulk(b *brake) {
 	ctx, cancel := context.WithCancel(s.ctx)
-	var seen atomic.Uint64
+	var seen sighting
 	var looking sync.WaitGroup
 	defer looking.Wait()
 	defer cancel()
@@ -73,13 +73,15 @@ func (s *Stream) watchBulk(b *brake) {
 	})
 	var before wal.LSN
 	for calm := 0; calm < calmLooks && ctx.Err() == nil; calm++ {
-		limit, flushed := s.limit(b)
-		end := max(wal.LSN(seen.Load()), flushed)
+		end := wal.LSN(seen.end.Load())
+		limit, flushed := s.limit(b, end, wal.LSN(seen.added.Swap(0)))
+		end = max(end, flushed)
 		// Each flush costs every member a sync, so it waits until the writer has used half of its room.
 		if end >= flushed+max(bulkBytes, (limit-min(limit, flushed))/2) {
 			s.change(func() { s.flushesAsked++ })
 		}
 		hold := holdFor(end, limit)
+		seen.setDebt(hold > 0 && b.isInDebt())
 		held := hold > 0 && s.config.Primary.HoldWriters(ctx, hold)
 		if held || end >= before+bulkBytes {
 			calm = 0
@@ -90,15 +92,37 @@ func (s *Stream) watchBulk(b *brake) {
 	}
 }
 
-// lookAtWriters keeps end at the log's until ctx ends or a look fails.
-func (s *Stream) lookAtWriters(ctx context.Context, end *atomic.Uint64) {
+// sighting is what the looks at the writers have found.
+type sighting struct {
+	// end is the log's. added is its growth while there were bulk writers, unless they were held for a debt throughout.
+	end, added atomic.Uint64
+	// phase is odd while they are held so, and rises at each change.
+	phase atomic.Uint64
+}
+
+func (s *sighting) setDebt(holds bool) {
+	if held := s.phase.Load()%2 == 1; held != holds {
+		s.phase.Add(1)
+	}
+}
+
+// lookAtWriters keeps seen current until ctx ends or a look fails.
+func (s *Stream) lookAtWriters(ctx context.Context, seen *sighting) {
+	var phaseBefore uint64
+	wasBulk := false
 	for again := true; again; again = alarm.Sleep(ctx, lookTime) {
+		phase := seen.phase.Load()
 		// A query that was cut short would cost the connection.
-		now, err := s.config.Primary.FindWriters(s.ctx)
+		end, isBulk, err := s.config.Primary.FindWriters(s.ctx)
 		if err != nil {
 			slog.Debug("cannot look for bulk writers", "error", err)
 			return
 		}
-		end.Store(uint64(now))
+		before := seen.end.Swap(uint64(end))
+		stayedHeld := phaseBefore%2 == 1 && seen.phase.Load() == phaseBefore
+		if before != 0 && (isBulk || wasBulk) && !stayedHeld {
+			seen.added.Add(uint64(end) - before)
+		}
+		phaseBefore, wasBulk = phase, isBulk
 	}
 }

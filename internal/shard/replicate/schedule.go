@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -45,7 +46,26 @@ type standby struct {
 	// offered is how far its connection may send.
 	offered wal.LSN
 	fedAt   time.Duration
+	trip    trip
 	Progress
+}
+
+// trip times one offer after another, until its acknowledgement.
+type trip struct {
+	timed sample
+	least time.Duration
+}
+
+func (t *trip) offer(now time.Duration, upTo wal.LSN) {
+	if t.timed.lsn == 0 {
+		t.timed = sample{now, upTo}
+	}
+}
+
+func (t *trip) acknowledge(now time.Duration, upTo wal.LSN) {
+	if took := now - t.timed.at; t.timed.lsn != 0 && upTo >= t.timed.lsn {
+		*t = trip{least: min(took, cmp.Or(t.least, took))}
+	}
 }
 
 // Progress is how much of the log a standby has on its disk, and has replayed.
@@ -72,6 +92,7 @@ func (s *schedule) acknowledge(now time.Duration, member int, report Progress) {
 	vouched := min(k.offered, s.flushed)
 	k.Flushed = max(k.Flushed, min(report.Flushed, vouched))
 	k.Replayed = max(k.Replayed, min(report.Replayed, vouched))
+	k.trip.acknowledge(now, k.Flushed)
 	if k.Flushed > s.durable && s.gate.Pass(k.Flushed) {
 		s.durable, s.eager, s.since = k.Flushed, member, now
 	}
@@ -111,6 +132,7 @@ func (s *schedule) feed(now time.Duration) (fed [members]bool, next time.Duratio
 			continue
 		}
 		k.offered, k.fedAt = s.flushed, now
+		k.trip.offer(now, k.offered)
 		fed[i] = true
 	}
 	return fed, next
