@@ -78,3 +78,42 @@ With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on b
 ## A writer that was not held
 
 On an overloaded machine, `TestBulkWriterWaitsForASlowStandby` once ended 273 MiB behind, where about 65 is usual. The whole write took under two seconds, early in a term. The pacer had to connect before its first look, so it now does that at the term's start. That this was the cause is a guess: a standby that gets no processor for a second is also let go.
+
+The test itself assumed that the node and the standby get a processor in time. It now writes on, up to 1.5 GB, until the lag is back under the same 160 MiB, which it never is beside a free writer.
+
+## A share for bulk writers, and a shorter queue
+
+A standby that only just kept up with short transactions stayed 64 MB behind, so bulk writers got only its surplus: a write of 0.2 s took 14 s. The lag was not their doing.
+
+| Way | Verdict |
+| --- | --- |
+| Spare each transaction its first quarter of a second | A backfill in batches would never be held. |
+| Forgive the lag that is there when a bulk write begins | The same, if it pauses between batches. |
+| **A credit for all bulk writers together** | Chosen. The second 32 MB of lag are drawn from it, and half of the standby's progress refills it. |
+
+PostgreSQL does not say who wrote what, so the writers are charged with the log's growth while any exists, except during the holds that wait for credit. We first spared them the growth during every hold. But a writer runs for a moment between two holds, and behind a slow link that was all it wrote: the simulation ended 93 MB behind.
+
+The price: while short transactions take over half of a standby's speed, a long bulk write makes its lag grow.
+
+The allowance of 200 ms for what is not durable was a standing queue, which each other commit waited out. It is now 40 ms and twice the quickest round trip to the standby. The method is as above, with 32 MB of buffers, a row every 20 ms, and one run each on crowded cores.
+
+| Link | Allowance | The update, s | The other's median, s | Its worst, s |
+| --- | --- | --- | --- | --- |
+| 500 Mbit/s | 200 ms | 19.9 | 0.27 | 0.40 |
+| | by the round trip | 20.3 | 0.056 | 0.14 |
+| loopback | 200 ms | 10.0 | 0.014 | 0.10 |
+| | by the round trip | 9.3 | 0.014 | 0.08 |
+| 200 Mbit/s, with a router's queue of 1 s | by the round trip | 55.8 | 0.29 | 0.47 |
+
+## Exports on a full link
+
+A result may have 1 MiB on its way. At 200 Mbit/s four of them cost another writer 9 ms at the median, so we thought that enough. Then `sluice verify --faults full-link` stopped a shard's commits for 4 s. Answers share their connection with those rows, and pings their queue.
+
+A gateway now times a result's credits until the first rows that needed them. It halves the window when that takes 40 ms longer than the quickest did, and doubles it only within 10 ms of that. Marking packets would need routers that obey, and would not help the answers on the same connection. Holding all rows while replication is slow would punish exports for a standby's disk.
+
+| Four exports at 20 Mbit/s, queue of 200 ms | The other writer |
+| --- | --- |
+| Fixed windows | The link broke in both runs, and the exports got 40001. Until then, 1.6 s at the median. |
+| Windows by delay | FIGURES |
+
+One export of 280 MB on loopback took 3.4 s before and 3.0 s after.

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -27,6 +28,7 @@ type answer struct {
 	prefix int
 	// grown is how far the window exceeds shardwire.Window, and unpaid what was read but not yet credited.
 	grown, unpaid int
+	delay         creditDelay
 	copyEnded     bool
 	// over says that everything has been taken in, and err is then the call's failure.
 	over bool
@@ -85,14 +87,22 @@ func (a *answer) pump(want int) (rows []byte, progress bool, err error) {
 	return rows, true, err
 }
 
-// pay credits the shard for bytes read. The window grows only for rows that the caller is waiting for.
+// pay credits the shard for bytes read. The window grows only for rows that the caller is waiting for,
+// and shrinks when they queue on their way, since other answers and the WAL wait behind them.
 func (a *answer) pay(n int, wanted bool) {
 	r, window := a.run, shardwire.Window+a.grown
 	a.unpaid += n
+	if a.delay.read(n, time.Now) && a.delay.isLong() && a.grown > 0 {
+		window /= 2
+		a.unpaid, a.grown = a.unpaid-window, a.grown-window
+		r.txn.manager.config.Budget.Return(window)
+	}
 	if a.unpaid < window/2 && (a.unpaid < pacedCredit || !r.paced) {
 		return
 	}
-	if wanted && !r.paced && window < min(maxWindow, runWindow/len(r.answers)) && r.txn.manager.config.Budget.Reserve(window) {
+	a.delay.credited(window-a.unpaid, time.Now)
+	mayGrow := wanted && !r.paced && a.delay.isShort() && window < min(maxWindow, runWindow/len(r.answers))
+	if mayGrow && r.txn.manager.config.Budget.Reserve(window) {
 		a.unpaid += window
 		a.grown += window
 	}
