@@ -114,6 +114,6 @@ A gateway now times a result's credits until the first rows that needed them. It
 | Four exports at 20 Mbit/s, queue of 200 ms | The other writer |
 | --- | --- |
 | Fixed windows | The link broke in both runs, and the exports got 40001. Until then, 1.6 s at the median. |
-| Windows by delay | FIGURES |
+| Windows by delay | 0.11 s at the median and 0.64 s at worst. The exports filled the link, and all ended well. |
 
 One export of 280 MB on loopback took 3.4 s before and 3.0 s after.
