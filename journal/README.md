@@ -21,6 +21,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
+| | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? |
 | | [proof-of-a-term](proof-of-a-term.md) | What must a confirming round cover? |
 | | [beat](beat.md) | Can one question prove every shard's term? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
