@@ -14,7 +14,7 @@ func TestCreditDelayTellsQueuesFromDistance(t *testing.T) {
 		short, long bool
 	}{{200, true, false}, {205, true, false}, {220, false, false}, {300, false, true}, {190, true, false}} {
 		d.credited(100, now)
-		if d.read(60, now) || d.read(60, now) {
+		if d.read(60, now) || d.read(70, now) {
 			t.Fatal("rows that were already allowed have ended a measurement")
 		}
 		clock = clock.Add(time.Duration(trip.takes) * time.Millisecond)
