@@ -28,7 +28,7 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	}
 	u.Footprint.Add(Footprint{r.OID: how.touch})
 	u.Rows = true
-	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Rules || r.Kind == View)
+	u.Clock = u.Clock || r.ClockInReads || written && (r.ClockInWrites || r.Published || r.Rules || r.Kind == View)
 	u.Code = u.Code || len(r.Computes) > 0 // planning may evaluate part of an index's expression
 	switch {
 	case r.Kind == Distributed:

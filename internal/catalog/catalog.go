@@ -254,7 +254,7 @@ func (c *Catalog) TypeFrom(shard int, oid uint32) uint32 {
 // included, or none if there is no such function. Overloads of a built-in come as one.
 func (c *Catalog) Functions(path Path, schema, name string) []*Function {
 	var found []*Function
-	if schema == "" || schema == "pg_catalog" || schema == "sluice" && name == "nextval" {
+	if schema == "" || schema == "pg_catalog" || schema == "sluice" && (name == "nextval" || slices.Contains(SlotFunctions, name)) {
 		found = slices.Clip(c.builtins(name))
 	}
 	for _, f := range c.functionNamed[name] {

@@ -70,6 +70,9 @@ var classes = map[string]class{
 	"backend": {reach: Unknown, Effects: anything, why: "acts on a backend, which sessions share", hint: "Do without it."},
 }
 
+// SlotFunctions are those of PostgreSQL's that have namesakes in schema sluice, for the change feed.
+var SlotFunctions = []string{"pg_create_logical_replication_slot", "pg_drop_replication_slot", "pg_replication_slot_advance", "pg_get_publication_tables"}
+
 // unlisted is the class of a name that is neither listed nor a user's. Shard 0 runs it, or says that there is no such function.
 var unlisted = class{reach: ShardZero, Effects: Effects{Varies: true, Traces: true, Unbounded: true}}
 

@@ -82,6 +82,8 @@ type Relation struct {
 	Policies, Checks []string
 	// ClockInReads says that a view's query or a policy itself asks for the time, and ClockInWrites that a check or a trigger's condition does.
 	ClockInReads, ClockInWrites bool
+	// Published says that triggers capture its changes. They are told the transaction's id with the time.
+	Published bool
 	// Fingerprint changes with the definition, the unique indexes, the placement and the storage files.
 	// Other indexes do not count: an older snapshot gets no cached plan, and PostgreSQL knows which it may use.
 	Fingerprint uint64

@@ -18,6 +18,8 @@ type Role struct {
 	CanLogin, NoConnect bool
 	// Monitors says that it has the rights of a role named sluice_monitor.
 	Monitors bool
+	// Replicates says that it has REPLICATION.
+	Replicates bool
 	// Verifier is "SCRAM-SHA-256$iterations:salt$storedkey:serverkey", or empty if there is no usable password.
 	Verifier string
 	// ValidUntil is when the password expires, or zero.

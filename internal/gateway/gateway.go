@@ -65,6 +65,8 @@ type Config struct {
 	SlowestExport int64
 	// Retention is how long shards keep outcomes. It defaults to 24 hours.
 	Retention time.Duration
+	// SlotLag is how many bytes of the change feed a slot may fall behind before it is lost. It defaults to 4 GiB.
+	SlotLag int64
 	// DrainTimeout is how long open transactions may go on once ctx ends. It defaults to 5 seconds.
 	DrainTimeout time.Duration
 
@@ -154,7 +156,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,
-		Limits: cfg.Limits, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
+		Limits: cfg.Limits, SlotLag: cfg.SlotLag, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err != nil {
 		return unlessStopped(ctx, err)

@@ -93,7 +93,8 @@ func start(dir string) (*exec.Cmd, error) {
 	if out, err := initdb.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("initdb: %w: %s", err, out)
 	}
-	server := command("postgres", "-k", dir, "--listen_addresses=", "--fsync=off", "--timezone=UTC", "--jit=off")
+	server := command("postgres", "-k", dir, "--listen_addresses=", "--fsync=off", "--timezone=UTC", "--jit=off",
+		"--wal_level=logical", "--wal_retrieve_retry_interval=100ms")
 	return server, server.Start()
 }
 

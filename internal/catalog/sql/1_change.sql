@@ -70,7 +70,7 @@ BEGIN
   END IF;
   PERFORM sluice.admit_owners(), sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
   PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins(), sluice.make_runners();
-  PERFORM sluice.guard_additive();
+  PERFORM sluice.guard_additive(), sluice.watch_publications();
 END $$;
 
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -24,6 +24,7 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
   WITH own AS (DELETE FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper) RETURNING *)
   INSERT INTO sluice.role_settings SELECT * FROM own;
   DELETE FROM sluice.role_logins WHERE role NOT IN (SELECT oid FROM pg_authid);
+  DELETE FROM sluice.role_replicators WHERE role NOT IN (SELECT oid FROM pg_authid);
   UPDATE sluice.role_logins SET barred = NOT rolcanlogin FROM pg_authid WHERE oid = role AND barred = rolcanlogin;
   UPDATE pg_authid SET rolcanlogin = true WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
@@ -43,7 +44,7 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.admit_owners FROM PUBLIC;
 
--- The views of roles show LOGIN as it was declared.
+-- The views of roles show LOGIN and REPLICATION as they were declared.
 DO $$
 DECLARE
   declared constant text := '(rolcanlogin AND pg_authid.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred))';
@@ -58,6 +59,10 @@ BEGIN
     EXECUTE format('CREATE OR REPLACE VIEW %s AS %s', v, regexp_replace(pg_get_viewdef(v), '(pg_authid\.)?rolcanlogin',
       declared || CASE v WHEN 'pg_roles'::regclass THEN ' AS rolcanlogin' ELSE '' END));
   END LOOP;
+  IF pg_get_viewdef('pg_roles') NOT LIKE '%role_replicators%' THEN
+    EXECUTE 'CREATE OR REPLACE VIEW pg_roles AS ' || replace(pg_get_viewdef('pg_roles'), 'pg_authid.rolreplication',
+      '(rolreplication OR rolname = ''sluice'' OR pg_authid.oid IN (SELECT role FROM sluice.role_replicators)) AS rolreplication');
+  END IF;
   PERFORM set_config('lock_timeout', patience, true);
 EXCEPTION WHEN lock_not_available THEN
   NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
@@ -68,12 +73,16 @@ CREATE FUNCTION sluice.may_connect(role oid) RETURNS boolean LANGUAGE sql STABLE
   RETURN EXISTS (SELECT FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND privilege_type = 'CONNECT'
     AND CASE WHEN grantee = 0 THEN pg_get_userbyid(grantor) <> 'postgres' ELSE role <> 0 AND pg_has_role(role, grantee, 'USAGE') END);
 
+CREATE FUNCTION sluice.replicates(target oid) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
+  RETURN pg_get_userbyid(target) = 'sluice' OR target IN (SELECT role FROM sluice.role_replicators);
+
 CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'Name', rolname,
   'CanLogin', rolcanlogin AND r.oid NOT IN (SELECT role FROM sluice.role_logins WHERE barred),
   'NoConnect', nullif(NOT sluice.may_connect(r.oid), false),
   'Monitors', (SELECT true FROM pg_authid m WHERE m.rolname = 'sluice_monitor' AND pg_has_role(r.oid, m.oid, 'USAGE')),
+  'Replicates', nullif(sluice.replicates(r.oid), false),
   'Verifier', CASE WHEN rolpassword LIKE 'SCRAM-SHA-256$%' THEN rolpassword END,
   'ValidUntil', CASE WHEN rolvaliduntil < '9999-01-01' THEN greatest(rolvaliduntil, 'epoch') END,
   'Settings', (SELECT jsonb_object_agg(lower(split_part(s, '=', 1)), substr(s, strpos(s, '=') + 1) ORDER BY role, database)

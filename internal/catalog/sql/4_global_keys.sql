@@ -281,7 +281,7 @@ BEGIN
   -- The shard's own check could meet a stray, and the entries find all duplicates.
   PERFORM pg_sluice.mute(deferrable_constraint, true) WHERE deferrable_constraint IS NOT NULL;
   EXECUTE format('CREATE TABLE %s (%s) USING heap', pg_sluice.entries(id), columns);
-  PERFORM pg_sluice.make_key_functions(id);
+  PERFORM pg_sluice.make_key_functions(id), sluice.give_identities();
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, to_regclass(pg_sluice.entries(id)), 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   RETURN pg_relation_size(target);

@@ -30,7 +30,7 @@ SELECT 'r' AS kind, relation AS oid, sum(hashtid(ctid)::bigint + xmin::text::big
   UNION ALL SELECT indrelid, ctid, xmin, false FROM pg_index WHERE indrelid >= 16384
   UNION ALL SELECT indrelid, i.ctid, i.xmin, false FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indexrelid >= 16384 AND i.oid >= 16384
   UNION ALL SELECT conrelid, ctid, xmin, false FROM pg_constraint WHERE conrelid >= 16384
-  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'pg_sluice.watch'::regproc
+  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal OR tgfoid IN ('pg_sluice.watch'::regproc, (SELECT to_regproc('pg_sluice.capture_truncate')))
   UNION ALL SELECT ev_class, ctid, xmin, false FROM pg_rewrite WHERE ev_class >= 16384
   UNION ALL SELECT polrelid, ctid, xmin, false FROM pg_policy
   UNION ALL SELECT inhrelid, ctid, xmin, false FROM pg_inherits
@@ -171,6 +171,7 @@ BEGIN
       UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target
       UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
+    'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1),
     'Storage', c.relfilenode::bigint));
   RETURN d || jsonb_build_object('Fingerprint', hashtextextended(d::text, 0) & 9223372036854775807);
 END $$;

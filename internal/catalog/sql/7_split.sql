@@ -58,12 +58,12 @@ DECLARE
 BEGIN
   UPDATE sluice.layout SET shard = child;
   PERFORM sluice.split_layout(parent, child);
-  -- Listeners get these from the parent.
-  TRUNCATE sluice.notifications;
+  -- Listeners and the change feed get these from the parent.
+  TRUNCATE sluice.notifications, sluice.feed_rows, sluice.feed_log, sluice.feed_layouts, sluice.feed_slots;
   FOR guard IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', guard.tgname, guard.relation);
   END LOOP;
-  PERFORM sluice.guard_placement();
+  PERFORM sluice.guard_placement(), sluice.watch_publications();
   IF parent = 0 THEN
     PERFORM sluice.define_nextval(), sluice.settle_sequences(), sluice.guard_object_ids();
   END IF;

@@ -145,6 +145,9 @@ func (c *change) runGuarded(k kind, run func() error) error {
 }
 
 func (c *change) everywhere(k kind) error {
+	if publishes(c.Tree) {
+		return c.changePublication(k)
+	}
 	if err := c.placeAttached(); err != nil {
 		return err
 	}

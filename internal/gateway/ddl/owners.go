@@ -24,9 +24,11 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 		return []shardwire.Statement{c.own()}, 0, nil
 	}
 	var help []shardwire.Statement
-	if at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "bypassrls" }); at >= 0 {
-		help = append(help, privileged("set_bypass", role, strconv.FormatBool(options[at].GetDefElem().Arg.GetBoolean().GetBoolval())))
-		options = slices.Delete(options, at, at+1)
+	for _, attribute := range []struct{ name, setter string }{{"bypassrls", "set_bypass"}, {"isreplication", "set_replication"}} {
+		if at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == attribute.name }); at >= 0 {
+			help = append(help, privileged(attribute.setter, role, strconv.FormatBool(options[at].GetDefElem().Arg.GetBoolean().GetBoolval())))
+			options = slices.Delete(options, at, at+1)
+		}
 	}
 	if others, found := withoutDefaultRole(options); found {
 		help, options = append(help, privileged("join_default_role", role)), others

@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 
+	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
-	"github.com/sluicedb/sluice/internal/txid"
-	"github.com/sluicedb/sluice/internal/txid/pack"
 )
 
 // readSQL takes the term and snapshot of the last round, and the channels.
@@ -42,16 +37,6 @@ var readSQL = `WITH new AS (
 		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload))
 			FROM heard WHERE channel NOT IN (TABLE flooded)))`
 
-// commitsSQL finds the timestamps of the given transactions whose home is the shard. Other shards may have a lookup's fence for them.
-const commitsSQL = `SELECT coalesce(json_agg(json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)), '[]')
-	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")
-	WHERE o.attempt IS NOT NULL`
-
-// packsSQL finds the packs that may hold them. Only a listener that has fallen minutes behind needs those.
-var packsSQL = `SELECT coalesce(json_agg(json_build_object('Session', session, 'Seq', first, 'Commits', encode(commits, 'base64'))), '[]')
-	FROM (SELECT DISTINCT p.session, first, commits FROM (SELECT * FROM json_to_recordset($1::json) AS ("Session" int8, "Seq" int8)) AS id (session, seq)
-		JOIN sluice.outcome_packs p ON ` + pack.MayHoldSQL + `) AS packs`
-
 // never is a term and an xid that no row has reached.
 const never = "4611686018427387903"
 
@@ -64,12 +49,7 @@ type row struct {
 	Sent int64
 }
 
-func (r row) sender() sender { return sender{int64(r.Session), int64(r.Seq)} }
-
-// sender is a transaction as sluice.outcomes names it.
-type sender struct{ Session, Seq int64 }
-
-var errSplit = errors.New("a shard has been split")
+func (r row) sender() survey.Key { return survey.Key{Session: int64(r.Session), Seq: int64(r.Seq)} }
 
 type reader struct {
 	txns   *txn.Manager
@@ -80,18 +60,16 @@ type reader struct {
 
 // read makes one round, and also returns the channels that had too many to read. If it fails, other than with errMissed, the next finds the same notifications.
 func (r *reader) read(ctx context.Context, channels []string) (found []Notification, flooded []string, err error) {
-	t := r.txns.NewTxn(nil, nil)
+	t := survey.Begin(ctx, r.txns, r.shards)
 	defer t.Close()
-	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
-	t.Begin(txn.Options{ID: txid.ID{Key: txid.Key{Session: rand.Uint64()}}, ReadOnly: true})
 	names, _ := json.Marshal(append([]string{}, channels...)) // cannot fail
-	answers, err := askAll[struct {
+	answers, err := survey.Ask[struct {
 		position
 		Shards  int
 		Missed  bool
 		Flooded []string
 		Rows    []row
-	}](t, r.shards, readSQL, func(shard int) []byte {
+	}](t, readSQL, func(shard int) []byte {
 		if r.seen == nil {
 			return pgwire.TextBind(never, never+":"+never+":", "[]")
 		}
@@ -107,11 +85,11 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 		rows, seen, flooded = append(rows, a.Rows...), append(seen, a.position), append(flooded, a.Flooded...)
 		if missed = missed || a.Missed; a.Shards > r.shards {
 			r.shards = a.Shards
-			return nil, nil, errSplit
+			return nil, nil, survey.ErrSplit
 		}
 	}
 	if err == nil {
-		err = r.sort(t, rows)
+		err = sort(t, rows)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -123,13 +101,13 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 }
 
 // sort puts rows in the order of their commits, and of their sending within each.
-func (r *reader) sort(t *txn.Txn, rows []row) error {
-	commits := map[sender]timestamp.Timestamp{}
+func sort(t *survey.Survey, rows []row) error {
+	commits := map[survey.Key]timestamp.Timestamp{}
 	for _, row := range rows {
 		commits[row.sender()] = timestamp.Timestamp{}
 	}
 	if len(commits) > 1 {
-		if err := r.date(t, commits); err != nil {
+		if err := t.Date(commits); err != nil {
 			return err
 		}
 	}
@@ -137,40 +115,6 @@ func (r *reader) sort(t *txn.Txn, rows []row) error {
 		x, y := commits[a.sender()], commits[b.sender()]
 		return cmp.Or(cmp.Compare(x.Tick, y.Tick), cmp.Compare(x.Counter, y.Counter), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Sent, b.Sent))
 	})
-	return nil
-}
-
-// date fills in the timestamps of commits.
-func (r *reader) date(t *txn.Txn, commits map[sender]timestamp.Timestamp) error {
-	// An outcome is a commit's own row, or a pack that starts at the sender.
-	type outcome struct {
-		sender
-		timestamp.Timestamp
-		Commits []byte
-	}
-	for _, sql := range []string{commitsSQL, packsSQL} {
-		undated := slices.DeleteFunc(slices.Collect(maps.Keys(commits)), func(s sender) bool { return !commits[s].IsZero() })
-		if len(undated) == 0 {
-			break
-		}
-		senders, _ := json.Marshal(undated) // cannot fail
-		answers, err := askAll[[]outcome](t, r.shards, sql, func(int) []byte { return pgwire.TextBind(string(senders)) })
-		if err != nil {
-			return err
-		}
-		for _, o := range slices.Concat(answers...) {
-			if o.Commits == nil {
-				commits[o.sender] = o.Timestamp
-			}
-			records, err := pack.Unpack(txid.Key{Session: uint64(o.Session), Seq: uint64(o.Seq)}, o.Commits)
-			if err != nil {
-				return err
-			}
-			for _, c := range records {
-				commits[sender{int64(c.Session), int64(c.Seq)}] = c.At
-			}
-		}
-	}
 	return nil
 }
 
@@ -183,35 +127,4 @@ func distinct(rows []row) (all []Notification) {
 		}
 	}
 	return all
-}
-
-// askAll runs a query of one JSON value on every shard.
-func askAll[T any](t *txn.Txn, shards int, sql string, bind func(shard int) []byte) ([]T, error) {
-	batch := txn.Batch{Times: shardwire.Times{Transaction: 1}} // which has the node tell its term
-	for shard := range shards {
-		batch.Statements = append(batch.Statements, txn.Statement{
-			Shard: shard, Joined: shard > 0, Statement: shardwire.Statement{SQL: sql, Bind: bind(shard), Access: shardwire.Access{Care: shardwire.Traceless, Code: shardwire.NoCode}},
-		})
-	}
-	run, err := t.Send(batch)
-	if err != nil {
-		return nil, err
-	}
-	defer run.Close()
-	answers := make([]T, shards)
-	for shard := range answers {
-		for {
-			messages, err := run.Next(shard)
-			if m, _ := pgwire.Cut(messages); err == nil && m != nil && m.Type() == 'D' {
-				err = json.Unmarshal(pgwire.FirstValue(m), &answers[shard])
-			}
-			if err != nil {
-				return nil, err
-			}
-			if messages == nil {
-				break
-			}
-		}
-	}
-	return answers, run.Close()
 }

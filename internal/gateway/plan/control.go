@@ -56,9 +56,9 @@ func set(v *pg.VariableSetStmt) (Statement, error) {
 	switch v.Kind {
 	case pg.VariableSetKind_VAR_SET_MULTI:
 		if v.Name == "TRANSACTION SNAPSHOT" {
-			return nil, errSharedSnapshot
+			return &SetTransaction{Snapshot: new(v.Args[0].GetAConst().GetSval().GetSval())}, nil
 		}
-		return &SetTransaction{modes(v.Args), v.Name != "TRANSACTION"}, nil
+		return &SetTransaction{Modes: modes(v.Args), Session: v.Name != "TRANSACTION"}, nil
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		return &ResetAll{}, nil
 	case pg.VariableSetKind_VAR_RESET:

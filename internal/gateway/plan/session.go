@@ -37,6 +37,8 @@ type RollbackTo struct{ Name string }
 type SetTransaction struct {
 	Modes
 	Session bool
+	// Snapshot, if set, takes the place of the Modes.
+	Snapshot *string
 }
 
 // Set is SET or RESET of one setting. SET TIME ZONE, ROLE and the like come under their settings' names.

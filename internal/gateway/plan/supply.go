@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -63,7 +64,9 @@ func (a *analysis) supplyFrom(function *pg.RangeFunction) (found bool) {
 			found = a.supply(pg.MakeListNode(call.GetFuncCall().GetArgs())) || found
 			continue
 		}
-		found, call.Node = true, tree.Expr("COALESCE($1)", a.supplied(call)).Node
+		if found, call.Node = true, a.supplied(call).Node; call.GetFuncCall() == nil {
+			call.Node = tree.Expr("COALESCE($1)", &pg.Node{Node: call.Node}).Node
+		}
 		function.Alias = cmp.Or(function.Alias, &pg.Alias{Aliasname: name})
 	}
 	return found
@@ -93,8 +96,8 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		if namesTableStatistics(n.RangeVar) {
 			return a.summedStatistics(n.RangeVar)
 		}
-		if declared := declaredCaches(n.RangeVar); declared != nil {
-			return declared
+		if other := cmp.Or(declaredCaches(n.RangeVar), feedView(n.RangeVar)); other != nil {
+			return other
 		}
 		if v := n.RangeVar; isGatewayView(v) {
 			a.foreign = true
@@ -115,11 +118,15 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			}
 		case a.needsSum(node):
 			return a.summedSize(node)
+		case slices.Contains(catalog.SlotFunctions, name):
+			return a.slotCall(node, name)
 		case n.FuncCall.Args != nil || n.FuncCall.AggStar || n.FuncCall.Over != nil:
 		case name == "now", name == "transaction_timestamp":
 			return at(physical.TransactionTime, "")
 		case name == "statement_timestamp":
 			return at(physical.StatementTime, "")
+		case slices.Contains(positionFunctions, name):
+			return a.feedPosition()
 		case name == "pg_client_encoding":
 			return tree.Expr("$1::name", a.param(physical.Arg{Source: physical.Setting, View: "client_encoding"}))
 		case name == "pg_backend_pid" && !a.ownPID:

@@ -148,6 +148,12 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 	case !s.server.register(s):
 		return sqlerr.New(sqlerr.CodeOverloaded, "sorry, too many clients already: this gateway allows %d", s.server.config.Limits.Sessions)
 	}
+	if startup.Replication {
+		if err := mayReplicate(role, "start WAL sender"); err != nil {
+			return err
+		}
+		s.replication = &replication{s.server.feed.NewConsumer(s.key.PID), func() {}}
+	}
 	if err := s.applyDefaults(startup, role); err != nil {
 		return err
 	}
@@ -202,6 +208,7 @@ func (s *session) shutDown(cause error) {
 	}
 	m.mu.Unlock()
 	s.listener.Keep(nil)
+	s.replication.close()
 	s.conn.LimitWrites(lastWords)
 	defer s.out.Close()
 	s.txn.Resume()

@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/execute"
+	"github.com/sluicedb/sluice/internal/gateway/feed"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
 	"github.com/sluicedb/sluice/internal/gateway/notify"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -94,6 +95,8 @@ type Config struct {
 	Limits Limits
 	// Retention is how long shards keep outcomes.
 	Retention time.Duration
+	// SlotLag is feed.Config.Limit.
+	SlotLag int64
 }
 
 // Server runs all of a gateway's sessions.
@@ -103,6 +106,7 @@ type Server struct {
 	ddl      *ddl.Runner
 	locks    *advisory.Keeper
 	hub      *notify.Hub
+	feed     *feed.Feed
 	plans    plan.Cache
 	holds    *plan.Holds
 	shaper   sqltext.Shaper
@@ -132,6 +136,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
 		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
+		feed:     feed.New(feed.Config{Txns: config.Txns, Shards: config.Shards, Oracle: config.Oracle, Limit: config.SlotLag}),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),
 	}
@@ -180,6 +185,7 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.
 	accepting.Go(func() { srv.accept(listener) })
 	accepting.Go(func() { srv.followCatalog(ctx) })
 	accepting.Go(func() { srv.hub.Run(ctx) })
+	accepting.Go(func() { srv.feed.Run(ctx) })
 	accepting.Go(func() { srv.ddl.Reap(ctx, srv.config.Shards, srv.config.Oracle) })
 	accepting.Go(func() { srv.config.Shards.AnswerGateways(ctx, srv.answerGateway) })
 	ticker := time.NewTicker(inspectEvery)

@@ -69,6 +69,8 @@ type session struct {
 	// listener is nil until the session listens. channels are those that it has committed to.
 	listener *notify.Listener
 	channels []string
+	// replication is nil for an ordinary session.
+	replication *replication
 	// lapsed names the temporary tables that went with their transactions, and that PostgreSQL would have kept.
 	lapsed []string
 	path   searchPath

@@ -73,6 +73,8 @@ func (s *session) known(v *settings.Values, name string) (string, bool) {
 		return s.user, true
 	case "is_superuser", "in_hot_standby":
 		return "off", true
+	case "wal_level": // consumers of the change feed check it
+		return "logical", true
 	case idStatus:
 		return s.id.String(), true
 	}
@@ -217,6 +219,9 @@ func (s *session) set(set *plan.Set) error {
 }
 
 func (s *session) setTransaction(set *plan.SetTransaction) (err error) {
+	if set.Snapshot != nil {
+		return s.importSnapshot(*set.Snapshot)
+	}
 	if !set.Session {
 		if !s.inBlock() {
 			err = s.warn("25P01", "SET TRANSACTION can only be used in transaction blocks")

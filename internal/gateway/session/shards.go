@@ -28,7 +28,7 @@ func (s *session) admit(st *statement) error {
 	}
 	s.replay.ahead.noteWrite(cat, st.plan)
 	// Any catalog from before the snapshot will do, such as that of the DDL for which a first LOCK has waited.
-	if !tx.queried || cat != tx.first && !cat.Private && !s.txn.TookSnapshot() {
+	if !tx.queried || cat != tx.first && !cat.Private && !s.txn.TookSnapshot() && tx.snapshot.IsZero() {
 		tx.queried, tx.first = true, cat
 	}
 	s.noteDraws(st.plan)

@@ -32,6 +32,11 @@ func (s *session) query(body []byte) error {
 		return err
 	}
 	text := string(raw)
+	if s.replication != nil {
+		if was, err := s.replicate(text); was {
+			return err
+		}
+	}
 	statements := sqltext.Split(text)
 	s.script = script{text: text, rest: statements, several: !statements.Rest().Empty()}
 	if statements.Empty() {

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 const repeatableRead, serializable = "repeatable read", "serializable"
@@ -33,6 +34,8 @@ type transaction struct {
 	// idle is how long it has waited for its client.
 	idle time.Duration
 	modes
+	// snapshot, unless zero, is a slot's that it must use.
+	snapshot timestamp.Timestamp
 	// before is what a rollback returns the settings to.
 	before settings.State
 	// private is the catalog with the transaction's own DDL, if it has run any.
@@ -104,6 +107,7 @@ func (s *session) join(level txn.Level) {
 	if !s.txn.Started() {
 		s.begun.Level, s.begun.ReadOnly = level, readOnly
 		s.txn.SetMode(level, s.tx.isolation == serializable, readOnly)
+		s.txn.SetSnapshot(s.tx.snapshot)
 	}
 	s.begun.Settings, s.begun.RetryTimeout, s.begun.LockTimeout = backend, v.RetryTimeout, v.LockTimeout
 	s.begun.Role = s.user

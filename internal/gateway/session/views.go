@@ -183,6 +183,10 @@ func (h host) View(name string) ([]byte, error) {
 	if name == plan.Estimates {
 		return h.estimates()
 	}
+	if name == plan.FeedPosition {
+		at, err := h.server.feed.Position(h.env.Context)
+		return []byte(at.String()), why(h.env.Context, err)
+	}
 	if plan.IsTableStatistics(name) {
 		return h.tableStatistics(name)
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/trace"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -159,6 +160,16 @@ func (t *Txn) SetMode(level Level, serializable, readOnly bool) {
 	if !t.Started() {
 		t.options.Level, t.options.Serializable, t.options.ReadOnly = level, serializable, readOnly
 	}
+}
+
+// SetSnapshot changes Options.Snapshot, before the transaction has Started.
+func (t *Txn) SetSnapshot(at timestamp.Timestamp) { t.options.Snapshot = at }
+
+// Snapshot returns the one that a REPEATABLE READ attempt has taken. It shows exactly the commits with timestamps up to it.
+func (t *Txn) Snapshot() timestamp.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Pinned()
 }
 
 // SetRole changes the role that later statements run as.

@@ -168,6 +168,8 @@ func (s *shard) renew(ctx context.Context, key secret.Secret, clock time.Duratio
 	if err != nil {
 		return err
 	}
+	// Their consumers may have had transactions that this cluster lacks. Earlier releases have no such table.
+	statements = append(statements, "DO 'BEGIN UPDATE sluice.feed_slots SET lost = true, held_until = 0; EXCEPTION WHEN undefined_table THEN END'")
 	if _, err := s.db.Exec(ctx, strings.Join(statements, ";")); err != nil {
 		return err
 	}

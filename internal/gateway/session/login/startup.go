@@ -34,6 +34,8 @@ type Startup struct {
 	// Cancel, if set, is all that the client wants.
 	Cancel         *Key
 	User, Database string
+	// Replication asks for logical replication's commands.
+	Replication bool
 	// Settings are in the order in which they apply.
 	Settings []Setting
 
@@ -116,8 +118,8 @@ func decodeStartup(body []byte) (s Startup, extensions []string, err error) {
 		case name == "options":
 			options, err = decodeOptions(value)
 		case name == "replication":
-			if value != "false" && value != "off" && value != "no" && value != "0" {
-				err = sqlerr.Unsupported("Back up with pg_dump.", "replication connections are not supported")
+			if s.Replication = value == "database"; !s.Replication && value != "false" && value != "off" && value != "no" && value != "0" {
+				err = sqlerr.Unsupported("Use replication=database for the change feed, and pg_dump or sluice backup for a copy.", "physical replication is not supported")
 			}
 		case strings.HasPrefix(name, "_pq_."):
 			extensions = append(extensions, name)

@@ -92,6 +92,8 @@ type Options struct {
 	// PrefersReadCommitted makes an Autocommit write across shards wait for its rows and go on, in place of a retry.
 	PrefersReadCommitted bool
 	ReadOnly             bool
+	// Snapshot, unless zero, is the only one that a ReadOnly transaction at RepeatableRead may have. Another must keep it Pinned until then.
+	Snapshot timestamp.Timestamp
 	// Role is empty for the gateway's own work, which runs as the node's superuser and skips admission.
 	Role     string
 	Settings shardwire.Settings
@@ -160,6 +162,8 @@ type try struct {
 	flags shardwire.Flags
 	// trips counts the Runs.
 	trips int
+	// times are the last that a Run had. Payments take them along, since they may write published tables.
+	times shardwire.Times
 
 	view       view
 	streams    []*Stream

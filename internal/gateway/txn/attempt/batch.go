@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -190,6 +191,8 @@ func (r *Run) statements() []Statement { return r.Statements[r.wave.from:r.wave.
 // Send starts a Run that has statements.
 func (a *Attempt) Send(r *Run) error {
 	a.trips++
+	a.times = cmp.Or(r.Times, a.times)
+	a.times.Batch = uint64(a.trips)
 	if a.failure != nil || a.commit.begun() {
 		return ErrFailed
 	}
@@ -239,7 +242,7 @@ func (a *Attempt) open(r *Run) {
 	if whole && r.Late && a.level == ReadCommitted && r.spansShards() && !r.ChecksKeys {
 		a.level = RepeatableRead
 	}
-	if a.level != RepeatableRead {
+	if a.level != RepeatableRead || a.isFixed() {
 		return
 	}
 	a.view.unseeing = r.Unseeing

@@ -60,7 +60,7 @@ func (a *Attempt) payment(s *Stream, p debt.Payment) *Call {
 	terms := a.debts.Terms()
 	s.beganExempt = s.beganExempt || s.kind == unbegun
 	return &Call{stream: s, shard: s.Shard, changes: true, pays: &terms, request: shardwire.Request{
-		Statements: p.Statements, Schema: terms.Schema, Flags: shardwire.Joint, View: shardwire.View{Mode: shardwire.Late, Tried: p.Tried},
+		Statements: p.Statements, Schema: terms.Schema, Times: a.times, Flags: shardwire.Joint, View: shardwire.View{Mode: shardwire.Late, Tried: p.Tried},
 	}}
 }
 

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -224,7 +225,7 @@ func (a *Attempt) takeTick(r *Run) {
 	switch {
 	case r.wave.sight != shared:
 	case v.at.IsZero():
-		v.at = tick
+		v.at = cmp.Or(a.options.Snapshot, tick)
 	case v.stale:
 		v.floor = timestamp.Max(v.floor, tick)
 		v.stale = false
@@ -303,9 +304,11 @@ func (a *Attempt) importFlag(c *Call) shardwire.Flags {
 	return 0
 }
 
+func (a *Attempt) isFixed() bool { return !a.options.Snapshot.IsZero() }
+
 // mayMove reports whether a call at REPEATABLE READ could need a later snapshot.
 func (a *Attempt) mayMove(c *Call) bool {
-	return c.sees && (c.changes || a.view.floored() || c.stream.kind == native)
+	return c.sees && !a.isFixed() && (c.changes || a.view.floored() || c.stream.kind == native)
 }
 
 // importedBeside reports whether a branch is about to begin while another has imported the snapshot. That one could not
@@ -382,6 +385,9 @@ func (a *Attempt) move(w *wave) error {
 // checkSeen has the shards confirm that all which the attempt has seen is the same at target.
 func (a *Attempt) checkSeen(target timestamp.Timestamp) error {
 	v := &a.view
+	if a.isFixed() {
+		return FinalRestart("it needs a later snapshot than the one that it has imported")
+	}
 	// PostgreSQL has let go of a failed branch's rows, so they no longer count as unchanged.
 	if len(a.savepoints.open) == 0 && slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.failure != nil }) {
 		return conflict("a row has changed, and a later statement has failed")

@@ -1,0 +1,66 @@
+-- The change feed's rounds; see package feed. Gateways call these as the superuser.
+
+CREATE FUNCTION pg_sluice.feed_state() RETURNS json LANGUAGE sql STABLE AS $$
+  SELECT json_build_object('Used', EXISTS (TABLE sluice.feed_layouts) OR EXISTS (TABLE sluice.feed_slots), 'Head', h,
+    'Slots', (SELECT json_agg(json_build_object('Name', name, 'Lag', lsn - confirmed, 'Lost', lost::integer)) FROM sluice.feed_slots))
+  FROM sluice.feed_head h;
+$$;
+
+-- Gives the shard's position, and the transactions that have changes here and that an earlier position did not show.
+CREATE FUNCTION pg_sluice.list_changes(term text, seen pg_snapshot) RETURNS SETOF json LANGUAGE plpgsql STABLE
+  SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF term <> sluice.told(3) THEN
+    seen := '1:1:';
+  END IF;
+  RETURN NEXT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot());
+  RETURN QUERY SELECT row_to_json(p) FROM (
+    SELECT sluice.own_shard() AS shard, * FROM (
+      SELECT xid, (session - CASE WHEN session > 9223372036854775807 THEN 18446744073709551616 ELSE 0 END)::bigint AS session, seq,
+        count(*) AS changes, sum(octet_length(line)) AS bytes
+      FROM (SELECT * FROM sluice.feed_rows WHERE xid >= pg_snapshot_xmax(seen)
+        UNION ALL SELECT * FROM sluice.feed_rows WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(seen)))) AS r
+      GROUP BY xid, r.session, seq
+    ) AS t LEFT JOIN LATERAL (
+      SELECT tick, counter FROM sluice.outcomes o WHERE (o.session, o.seq) = (t.session, t.seq) AND attempt IS NOT NULL LIMIT 1) AS o ON true) AS p;
+END $$;
+
+CREATE FUNCTION pg_sluice.read_changes(xids xid8[]) RETURNS TABLE (batch bigint, line text) LANGUAGE plpgsql STABLE
+  SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN QUERY SELECT c.* FROM unnest(xids) wanted, LATERAL (SELECT r.batch, r.line FROM sluice.feed_rows r WHERE xid = wanted ORDER BY r.batch, place OFFSET 0) AS c;
+END $$;
+
+CREATE FUNCTION pg_sluice.purge_changes(xids xid8[]) RETURNS void LANGUAGE sql SET enable_seqscan = off AS $$
+  DELETE FROM sluice.feed_rows WHERE xid = ANY (xids);
+$$;
+
+-- Moves the end of the log, gives up the slots that have confirmed less than oldest, and reports whether any is left.
+CREATE FUNCTION pg_sluice.extend_feed(beyond bigint, oldest bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE sluice.feed_head SET lsn = beyond;
+  UPDATE sluice.feed_slots SET lost = true WHERE confirmed < oldest AND NOT lost;
+  RETURN EXISTS (SELECT FROM sluice.feed_slots WHERE NOT lost);
+END $$;
+
+-- The start of the chunk from which to read, to get all of the transaction at a position.
+CREATE FUNCTION pg_sluice.restart_position(at bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT coalesce((SELECT first FROM sluice.feed_log WHERE beyond > (SELECT begun FROM sluice.feed_log WHERE beyond > at ORDER BY beyond LIMIT 1) ORDER BY beyond LIMIT 1), lsn)
+  FROM sluice.feed_head;
+$$;
+
+-- Frees the slots whose holders have gone, and the log that no slot needs.
+CREATE FUNCTION pg_sluice.tend_feed(now bigint) RETURNS void LANGUAGE sql AS $$
+  DELETE FROM sluice.feed_slots WHERE temporary AND held_until < now;
+  UPDATE sluice.feed_slots SET holder = NULL, pid = NULL, held_until = NULL WHERE held_until < now;
+  DELETE FROM sluice.feed_log WHERE beyond <= (SELECT pg_sluice.restart_position(min(confirmed)) FROM sluice.feed_slots WHERE NOT lost);
+$$;
+
+-- On any shard, gives up the changes if too many have waited for another shard. A row of no transaction tells the log of the hole.
+CREATE FUNCTION pg_sluice.shed_changes(most bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT sum(bytes) > most OR count(*) > 1000000 FROM (SELECT sum(octet_length(line)) AS bytes FROM sluice.feed_rows GROUP BY xid) AS t) THEN
+    DELETE FROM sluice.feed_rows;
+    INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), 0, 0, 0, '0/0', '');
+  END IF;
+END $$;

@@ -1,0 +1,197 @@
+-- Publications are PostgreSQL's own, on every shard. Hidden triggers capture their tables' changes; see package feed.
+
+-- A trigger's condition calls this as the row changes, so that nested writes keep their order. Sluice's own moves of rows fire no triggers.
+CREATE FUNCTION pg_sluice.capture(head text, old anyelement, new anyelement) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
+DECLARE
+  told CONSTANT text[] := string_to_array(sluice.backend_setting('backtrace_functions', false), ',');
+BEGIN
+  IF told[7] IS NULL THEN
+    PERFORM sluice.refuse_code('a published table cannot be written from here', 'Write it from a statement, function or trigger.');
+  END IF;
+  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), concat(head, ' ', old, new));
+  RETURN false;
+END $$;
+
+CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  statement CONSTANT text := regexp_replace(sluice.backend_query(), '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+BEGIN
+  PERFORM pg_sluice.capture(concat('T', tg_argv[0], (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text);
+  RETURN NULL;
+END $$;
+
+-- Whether a row passes a publication's filter, as a digit. Such a filter can use only PostgreSQL's own immutable functions.
+CREATE FUNCTION pg_sluice.passes(filter text, r anyelement) RETURNS integer LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  passes boolean;
+BEGIN
+  EXECUTE format('SELECT (%s) IS TRUE FROM (SELECT ($1).*) r', filter) INTO passes USING r;
+  RETURN passes::integer;
+END $$;
+
+-- A table as pgoutput describes it. OIDs differ between shards, and so are left out of a layout's id.
+CREATE FUNCTION pg_sluice.feed_table(target oid, with_oids boolean) RETURNS jsonb LANGUAGE sql STABLE AS $$
+  SELECT jsonb_build_object('OID', CASE WHEN with_oids THEN target::bigint END, 'Schema', nspname, 'Name', relname, 'Identity', relreplident, 'Columns', ARRAY(
+    SELECT jsonb_build_object('Name', attname, 'Type', CASE WHEN with_oids THEN atttypid::bigint END, 'Declared', atttypid::regtype, 'Modifier', atttypmod,
+      'TypeSchema', (SELECT nspname FROM pg_namespace WHERE oid = typnamespace), 'TypeName', typname,
+      'Key', relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND attnum = ANY (indkey[:indnkeyatts - 1])
+        AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END))
+    FROM pg_attribute, sluice.base_type(atttypid, -1) JOIN pg_type t ON t.oid = base WHERE attrelid = target AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = target;
+$$;
+
+-- Each publication of each table, with the table or ancestor as which it is published. Level counts upward from 1.
+CREATE VIEW sluice.published AS
+SELECT DISTINCT ON (c.oid, p.oid) c.oid AS relation, p.oid AS publication, CASE WHEN pubviaroot THEN a.oid ELSE c.oid END AS shown, CASE WHEN pubviaroot THEN level ELSE 1 END AS level
+FROM pg_publication p, pg_class c,
+  LATERAL (SELECT relid::oid, level FROM pg_partition_ancestors(c.oid) WITH ORDINALITY AS up (relid, level) WHERE c.relispartition UNION SELECT c.oid, 1) AS line (member, level)
+  JOIN pg_class a ON a.oid = member
+WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND c.relnamespace IN (SELECT oid FROM sluice.user_schemas)
+  AND (puballtables OR (p.oid, a.oid) IN (SELECT prpubid, prrelid FROM pg_publication_rel) OR (p.oid, a.relnamespace) IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace))
+ORDER BY c.oid, p.oid, line.level DESC;
+
+-- All that decoding a table's changes depends on; see type Layout in package pgoutput.
+CREATE FUNCTION pg_sluice.feed_layout(target oid, publications jsonb, with_oids boolean) RETURNS jsonb LANGUAGE sql STABLE AS $$
+  SELECT jsonb_build_object('Table', pg_sluice.feed_table(target, with_oids), 'Publications', jsonb_agg(jsonb_build_object(
+    'Name', pubname, 'Level', level, 'Shown', CASE WHEN shown <> target THEN pg_sluice.feed_table(shown, with_oids) END,
+    'Actions', CASE WHEN relkind = 'r' OR pubviaroot THEN concat(CASE WHEN pubinsert THEN 'I' END, CASE WHEN pubupdate THEN 'U' END,
+      CASE WHEN pubdelete THEN 'D' END, CASE WHEN pubtruncate THEN 'T' END) END,
+    'Filter', CASE WHEN (p.oid, (SELECT relnamespace FROM pg_class WHERE oid = shown)) NOT IN (SELECT pnpubid, pnnspid FROM pg_publication_namespace)
+      THEN pg_get_expr(prqual, shown) END,
+    'Columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = shown AND attnum > 0 AND NOT attisdropped
+      AND coalesce(attnum = ANY (prattrs), attgenerated = '' OR attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's') ORDER BY attnum)) ORDER BY pubname))
+  FROM jsonb_to_recordset(publications) AS u (publication oid, shown oid, level integer) JOIN pg_publication p ON p.oid = publication JOIN pg_class c ON c.oid = target
+  LEFT JOIN pg_publication_rel ON (prpubid, prrelid) = (p.oid, shown);
+$$;
+
+CREATE FUNCTION pg_sluice.add_capture(target regclass, id text, event text, condition text) RETURNS void LANGUAGE plpgsql SET session_replication_role = replica AS $$
+DECLARE
+  name CONSTANT name := concat_ws(' ', ' sluice publishes', event, id);
+  made oid;
+BEGIN
+  EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s %s EXECUTE FUNCTION pg_sluice.capture_truncate(%L)', name, event, target, 'FOR EACH ROW WHEN (' || condition || ')', id);
+  UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
+  -- It must not stand in the way of ALTER COLUMN.
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
+END $$;
+
+-- A line is the action, the layout's id, a digit for each filter, a space, and the old and the new row. See ParseChange in package pgoutput.
+CREATE FUNCTION pg_sluice.add_captures(target regclass, id text, layout jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  filters CONSTANT text[] := ARRAY(SELECT p ->> 'Filter' FROM jsonb_array_elements(layout -> 'Publications') p WHERE p ->> 'Filter' IS NOT NULL);
+  old_row CONSTANT text := (SELECT CASE WHEN layout #>> '{Table, Identity}' = 'f' OR count(*) = 0 THEN 'OLD.*'
+      ELSE format('CASE WHEN pg_catalog.record_image_ne(ROW(%s), ROW(%s)) THEN OLD.* END', string_agg('OLD.' || name, ', '), string_agg('NEW.' || name, ', ')) END
+    FROM jsonb_array_elements(layout #> '{Table, Columns}') c, quote_ident(c ->> 'Name') name WHERE (c -> 'Key')::boolean);
+BEGIN
+  IF sluice.own_shard() = 0 THEN
+    PERFORM pg_sluice.add_capture(target, id, 'TRUNCATE', NULL);
+  END IF;
+  PERFORM pg_sluice.add_capture(target, id, event, format('pg_sluice.capture(%L::text%s, %s)', left(event, 1) || id,
+      (SELECT string_agg(format(' || (' || digit || ')::text', filter), '') FROM unnest(filters) filter), arguments))
+    FROM (VALUES ('INSERT', 'pg_sluice.passes(%L, NEW.*)', 'NULL, NEW.*'), ('DELETE', '2 * pg_sluice.passes(%L, OLD.*)', 'OLD.*, NULL'),
+      ('UPDATE', '2 * pg_sluice.passes(%L, OLD.*) + pg_sluice.passes(%1$L, NEW.*)', old_row || ', NEW.*')) AS events (event, digit, arguments), pg_class
+    WHERE oid = target AND relkind = 'r';
+END $$;
+
+-- Gives each published table the triggers for its present layout. Only shard 0 captures the rows that all shards have.
+CREATE FUNCTION sluice.watch_publications() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+  SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off AS $$
+DECLARE
+  t record;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc) THEN
+    RETURN;
+  END IF;
+  FOR t IN WITH tables AS MATERIALIZED (
+      SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
+      WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
+    ), wanted AS (
+      SELECT relation, left(md5(layout::text), 16) AS id, layout, publications, (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
+      FROM tables JOIN pg_class ON oid = relation
+    ), present AS (
+      SELECT tgrelid AS relation, encode(substr(tgargs, 1, 16), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
+      FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
+    ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
+  LOOP
+    IF t.oids IS NULL THEN
+      PERFORM pg_sluice.add_captures(t.relation, t.id, t.layout);
+      INSERT INTO sluice.feed_layouts SELECT t.id, pg_sluice.feed_layout(t.relation, t.publications, true) WHERE sluice.own_shard() = 0
+        ON CONFLICT (id) DO UPDATE SET layout = excluded.layout;
+    ELSE -- DROP TRIGGER would keep readers out too
+      EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', t.relation::regclass);
+      DELETE FROM pg_trigger WHERE oid = ANY (t.oids);
+      DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = ANY (t.oids);
+      UPDATE pg_class SET relname = relname WHERE oid = t.relation;
+    END IF;
+  END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.watch_publications FROM PUBLIC;
+
+-- A block may write a table that it has just made or changed.
+CREATE FUNCTION pg_sluice.watch_block() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_publication) AND sluice.changing() = 'block' THEN
+    PERFORM sluice.watch_publications();
+  END IF;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'sluice_watch_block') THEN
+    CREATE EVENT TRIGGER sluice_watch_block ON ddl_command_end EXECUTE FUNCTION pg_sluice.watch_block();
+    ALTER EXTENSION plpgsql ADD EVENT TRIGGER sluice_watch_block;
+  END IF;
+END $$;
+
+-- To PostgreSQL, FOR ALL TABLES covers Sluice's own, whose rows it would then not let change without an identity.
+CREATE FUNCTION sluice.give_identities() RETURNS void LANGUAGE sql AS $$
+  UPDATE pg_class SET relreplident = 'f' WHERE relnamespace = 'sluice'::regnamespace AND relkind = 'r' AND relreplident <> 'f';
+$$;
+REVOKE EXECUTE ON FUNCTION sluice.give_identities FROM PUBLIC;
+SELECT sluice.give_identities();
+
+CREATE FUNCTION sluice.require_operator(action text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT pg_catalog.pg_has_role(sluice.actor(), 'sluice'::pg_catalog.name, 'USAGE') THEN
+    RAISE insufficient_privilege USING MESSAGE = pg_catalog.format('only a role with the rights of sluice may %s', action);
+  END IF;
+END $$;
+
+-- Does the part of CREATE or ALTER PUBLICATION that takes a superuser. Schemas is a JSON array, or null for all tables.
+CREATE FUNCTION sluice.widen_publication(name name, verb text, schemas jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token), sluice.require_operator('publish all tables, or those of a schema');
+  IF schemas = 'null' THEN
+    UPDATE pg_publication SET puballtables = true WHERE pubname = name;
+    -- This has backends read every table's publications again.
+    EXECUTE format('ALTER PUBLICATION %I SET (publish_via_partition_root = %s)', name, (SELECT pubviaroot::text FROM pg_publication WHERE pubname = name));
+  ELSE
+    EXECUTE format('ALTER PUBLICATION %I %s TABLES IN SCHEMA %s', name, verb, (SELECT string_agg(quote_ident(s), ', ') FROM jsonb_array_elements_text(schemas) s));
+  END IF;
+END $$;
+
+CREATE FUNCTION sluice.set_replication(name name, replicates boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  target CONSTANT oid := quote_ident(name)::regrole;
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF replicates = sluice.replicates(target) THEN
+    RETURN;
+  ELSIF name = 'sluice' THEN
+    RAISE insufficient_privilege USING MESSAGE = 'the role sluice always has REPLICATION';
+  END IF;
+  PERFORM sluice.require_operator('change the REPLICATION attribute');
+  DELETE FROM sluice.role_replicators WHERE role = target;
+  INSERT INTO sluice.role_replicators SELECT target WHERE replicates;
+END $$;
+
+-- The gateway puts these in the place of PostgreSQL's, which count Sluice's own tables among all tables.
+DO $$
+BEGIN
+  EXECUTE format($f$CREATE OR REPLACE FUNCTION sluice.pg_get_publication_tables(%s) RETURNS SETOF record LANGUAGE sql STABLE STRICT
+    SET search_path = pg_catalog, pg_temp AS 'SELECT t.* FROM pg_get_publication_tables(%s $1) t JOIN pg_class c ON c.oid = relid WHERE relnamespace <> ''sluice''::regnamespace'$f$,
+    pg_get_function_arguments(oid), CASE WHEN provariadic <> 0 THEN 'VARIADIC' END) FROM pg_proc WHERE oid = 'pg_catalog.pg_get_publication_tables'::regproc;
+END $$;
+CREATE VIEW sluice.pg_publication_tables AS SELECT * FROM pg_catalog.pg_publication_tables WHERE schemaname <> 'sluice';
+GRANT SELECT ON sluice.pg_publication_tables TO PUBLIC;

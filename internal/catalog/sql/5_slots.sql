@@ -1,0 +1,116 @@
+-- The change feed's slots, on shard 0; see package feed.
+
+-- Locks a slot, unless another holder has it.
+CREATE FUNCTION pg_sluice.free_slot(slot name, caller bigint) RETURNS sluice.feed_slots LANGUAGE plpgsql AS $$
+DECLARE
+  s sluice.feed_slots;
+BEGIN
+  SELECT * INTO s FROM sluice.feed_slots WHERE name = slot FOR UPDATE;
+  IF NOT FOUND THEN
+    RAISE undefined_object USING MESSAGE = format('replication slot "%s" does not exist', slot);
+  ELSIF s.holder <> caller THEN
+    RAISE object_in_use USING MESSAGE = format('replication slot "%s" is active for PID %s', slot, s.pid);
+  END IF;
+  RETURN s;
+END $$;
+
+CREATE FUNCTION pg_sluice.sound_slot(slot name, caller bigint) RETURNS sluice.feed_slots LANGUAGE plpgsql AS $$
+DECLARE
+  s CONSTANT sluice.feed_slots := pg_sluice.free_slot(slot, caller);
+BEGIN
+  IF s.lost THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('can no longer get changes from replication slot "%s"', slot),
+      DETAIL = 'It has fallen further behind than --max-slot-lag, or the cluster has been restored.', HINT = 'Drop it, and copy the tables anew.';
+  END IF;
+  RETURN s;
+END $$;
+
+-- A holder other than 0 makes it temporary.
+CREATE FUNCTION pg_sluice.create_slot(slot name, holder bigint, pid integer, held_until bigint) RETURNS pg_lsn LANGUAGE plpgsql AS $$
+DECLARE
+  most CONSTANT integer := 100;
+  at CONSTANT bigint := (SELECT lsn FROM sluice.feed_head FOR UPDATE);
+BEGIN
+  IF slot !~ '^[a-z0-9_]+$' THEN
+    RAISE invalid_name USING MESSAGE = format('replication slot name "%s" may only have lower case letters, numbers and underscores', slot);
+  ELSIF EXISTS (SELECT FROM sluice.feed_slots WHERE name = slot) THEN
+    RAISE duplicate_object USING MESSAGE = format('replication slot "%s" already exists', slot);
+  ELSIF (SELECT count(*) FROM sluice.feed_slots) >= most THEN
+    RAISE configuration_limit_exceeded USING MESSAGE = 'all replication slots are in use', HINT = format('A cluster has %s. Drop one.', most);
+  ELSIF holder = 0 THEN
+    INSERT INTO sluice.feed_slots VALUES (slot, false, at);
+  ELSE
+    INSERT INTO sluice.feed_slots VALUES (slot, true, at, false, holder, pid, held_until);
+  END IF;
+  RETURN pg_lsn(at);
+END $$;
+
+CREATE FUNCTION pg_sluice.drop_slot(slot name, caller bigint) RETURNS void LANGUAGE sql AS $$
+  SELECT pg_sluice.free_slot(slot, caller);
+  DELETE FROM sluice.feed_slots WHERE name = slot;
+$$;
+
+-- Takes a slot for streaming, and says from where.
+CREATE FUNCTION pg_sluice.open_slot(slot name, caller bigint, session integer, lease bigint, asked pg_lsn, publications json) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  at CONSTANT bigint := greatest((pg_sluice.sound_slot(slot, caller)).confirmed, asked - '0/0');
+  missing CONSTANT text := (SELECT min(p) FROM json_array_elements_text(publications) p WHERE p NOT IN (SELECT pubname FROM pg_publication));
+BEGIN
+  IF missing IS NOT NULL THEN
+    RAISE undefined_object USING MESSAGE = format('publication "%s" does not exist', missing);
+  END IF;
+  UPDATE sluice.feed_slots SET holder = caller, pid = session, held_until = lease WHERE name = slot;
+  RETURN json_build_object('From', at, 'Chunk', pg_sluice.restart_position(at));
+END $$;
+
+CREATE FUNCTION pg_sluice.confirm_slot(slot name, caller bigint, flushed bigint, release boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF (pg_sluice.sound_slot(slot, caller)).holder IS NULL THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('replication slot "%s" was freed while its gateway could not reach shard 0', slot);
+  END IF;
+  UPDATE sluice.feed_slots SET confirmed = flushed WHERE name = slot AND confirmed < flushed;
+  UPDATE sluice.feed_slots SET holder = NULL, pid = NULL, held_until = NULL WHERE name = slot AND release AND NOT temporary;
+END $$;
+
+-- The gateway puts the rest in the place of PostgreSQL's objects of the same names.
+
+CREATE VIEW sluice.pg_replication_slots AS
+SELECT name AS slot_name, 'pgoutput'::name AS plugin, 'logical'::text AS slot_type, d.oid AS datoid, datname AS database, temporary,
+  holder IS NOT NULL AS active, pid AS active_pid, NULL::xid AS xmin, NULL::xid AS catalog_xmin,
+  CASE WHEN NOT lost THEN pg_lsn(confirmed) END AS restart_lsn, pg_lsn(confirmed) AS confirmed_flush_lsn,
+  CASE WHEN lost THEN 'lost' ELSE 'reserved' END AS wal_status, NULL::bigint AS safe_wal_size, false AS two_phase
+FROM sluice.feed_slots, pg_database d WHERE datname = current_database();
+GRANT SELECT ON sluice.pg_replication_slots TO PUBLIC;
+
+CREATE FUNCTION pg_sluice.require_replicator() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT sluice.replicates(quote_ident(sluice.actor())::regrole) THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied to use replication slots', DETAIL = 'Only roles with the REPLICATION attribute may use replication slots.';
+  END IF;
+END $$;
+
+-- The gateway finds the first argument by bringing the log up to date.
+CREATE FUNCTION sluice.pg_create_logical_replication_slot(pg_lsn, INOUT slot_name name, plugin name, temporary boolean = false, twophase boolean = false,
+  failover boolean = false, OUT lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM pg_sluice.require_replicator();
+  IF plugin <> 'pgoutput' OR temporary OR twophase THEN
+    PERFORM sluice.refuse('this function can only make a lasting slot for pgoutput, without two-phase decoding', 'Use pgoutput, and leave out the other arguments.');
+  END IF;
+  lsn := pg_sluice.create_slot(slot_name, 0, NULL, NULL);
+END $$;
+
+CREATE FUNCTION sluice.pg_drop_replication_slot(name) RETURNS void STRICT LANGUAGE sql :PRIVILEGED AS $$
+  SELECT pg_sluice.require_replicator();
+  SELECT pg_sluice.drop_slot($1, 0);
+$$;
+
+CREATE FUNCTION sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, OUT end_lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM pg_sluice.require_replicator();
+  end_lsn := pg_lsn((pg_sluice.sound_slot(slot_name, 0)).confirmed);
+  IF upto_lsn < end_lsn THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('cannot advance replication slot to %s, minimum is %s', upto_lsn, end_lsn);
+  END IF;
+  UPDATE sluice.feed_slots SET confirmed = least(upto_lsn - '0/0', lsn) FROM sluice.feed_head WHERE name = slot_name RETURNING pg_lsn(confirmed) INTO end_lsn;
+END $$;

@@ -1,0 +1,137 @@
+package feed_test
+
+import (
+	"net/url"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+const (
+	createSlot = "SELECT * FROM pg_create_logical_replication_slot('s', 'pgoutput')"
+	startSlot  = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')"
+)
+
+func published(t *testing.T) testcluster.Session {
+	s := fresh(t)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v text)", "SELECT create_distributed_table('t', 'k')", "CREATE PUBLICATION p FOR ALL TABLES")
+	return s
+}
+
+func insert(s testcluster.Session, from, to, width int) {
+	s.Run("INSERT INTO t SELECT g, repeat('x', %d) FROM generate_series(%d, %d) g", width, from, to)
+}
+
+func TestAnyGatewayResumesAtTheConfirmedPosition(t *testing.T) {
+	s := published(t)
+	insert(s, -9, 0, 1)
+	s.Run(createSlot)
+	for i := range 3 { // each takes several chunks
+		insert(s, 1000*i+1, 1000*i+1000, 2500)
+	}
+	end, first, second := position(s), dial(t, cluster.DSNs()[0]).start("s", 0, "p"), dial(t, cluster.DSNs()[1])
+	all := first.readTo(end)
+	if len(all) != 3 || len(all[1].changes) != 1000 {
+		t.Fatalf("got %d transactions", len(all))
+	}
+	second.Fails("55006", startSlot, "DROP_REPLICATION_SLOT s", "SELECT pg_drop_replication_slot('s')")
+	within := all[1].end - 1000
+	first.stop(within)
+	s.Want("f|"+within.String()+"|reserved", "SELECT active, confirmed_flush_lsn, wal_status FROM pg_replication_slots")
+	shard := testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 0)))
+	shard.Await("t", "SELECT min(beyond) >= %d FROM sluice.feed_log", all[0].end)
+	if again := second.start("s", 0, "p").readTo(end); !reflect.DeepEqual(again, all[1:]) {
+		t.Errorf("from within the second transaction came %d", len(again))
+	}
+	second.stop(0)
+	if again := first.start("s", all[1].end, "p").readTo(end); !reflect.DeepEqual(again, all[2:]) {
+		t.Errorf("after the second transaction came %d", len(again))
+	}
+	first.stop(0)
+	s.Want("s|"+end.String(), "SELECT * FROM pg_replication_slot_advance('s', pg_current_wal_lsn())")
+	shard.Await("0|0", "SELECT (SELECT count(*) FROM sluice.feed_log), (SELECT count(*) FROM sluice.feed_rows)")
+}
+
+func TestASlotThatFallsBehindIsLost(t *testing.T) {
+	s := published(t)
+	s.RunEach(createSlot, "SELECT pg_create_logical_replication_slot('keeping_up', 'pgoutput')")
+	for i := range 3 {
+		insert(s, 10*i, 10*i+6, 1<<20)
+		s.Run("SELECT pg_replication_slot_advance('keeping_up', pg_current_wal_lsn())")
+	}
+	s.Want("keeping_up|reserved; s|lost", "SELECT slot_name, wal_status FROM pg_replication_slots ORDER BY 1")
+	dial(t, cluster.DSNs()[1]).Fails("55000", startSlot)
+}
+
+func TestChangesThatAShardHasShedLoseEverySlot(t *testing.T) {
+	s := published(t)
+	s.Run(createSlot)
+	testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 1))).Run(
+		"INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), 1, 1, 1, '0/0', 'a change'); SELECT pg_sluice.shed_changes(1)")
+	s.Await("lost", "SELECT wal_status FROM pg_replication_slots, pg_current_wal_lsn()")
+	s.RunEach("SELECT pg_drop_replication_slot('s')", createSlot)
+	insert(s, 1, 9, 1)
+	if all := dial(t, cluster.DSNs()[1]).start("s", 0, "p").readTo(position(s)); len(all) != 1 {
+		t.Errorf("a new slot got %v", all)
+	}
+}
+
+func TestASlotsSnapshotEndsWhereItBegins(t *testing.T) {
+	s, c := published(t), dial(t, cluster.DSNs()[1])
+	insert(s, 1, 10, 1)
+	name := strings.Split(c.Run("CREATE_REPLICATION_SLOT s LOGICAL pgoutput (SNAPSHOT 'export')"), "|")[2]
+	insert(s, 11, 30, 1)
+	s.Want("10", "BEGIN; SET TRANSACTION SNAPSHOT '%s'; LOCK t IN ACCESS SHARE MODE; SELECT count(*) FROM t", name)
+	s.Fails("25006", "DELETE FROM t")
+	s.Run("ROLLBACK")
+	for code, sql := range map[string]string{
+		"22023": "SET TRANSACTION SNAPSHOT 'FFFFFFFFFFFFFF-0-1'",
+		"25001": "TABLE t; SET TRANSACTION SNAPSHOT '" + name + "'",
+		"0A000": "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET TRANSACTION SNAPSHOT '" + name + "'",
+	} {
+		s.Fails(code, "BEGIN; "+sql)
+		s.Run("ROLLBACK")
+	}
+	s.Want("30", "SELECT count(*) FROM t")
+	if all := c.start("s", 0, "p").readTo(position(s)); len(all) != 1 || len(all[0].changes) != 20 {
+		t.Errorf("got %v", all)
+	}
+}
+
+func TestOnlyRolesWithReplicationUseSlots(t *testing.T) {
+	s := published(t)
+	s.RunEach("CREATE ROLE reader LOGIN CREATEROLE PASSWORD 'x'", "GRANT CREATE ON DATABASE sluice TO reader", createSlot)
+	dsn, err := url.Parse(cluster.DSNs()[1])
+	testcluster.Check(t, err)
+	dsn.User = url.UserPassword("reader", "x")
+	testcluster.Dial(t, dsn.String()).Fails("42501", createSlot, "SELECT pg_drop_replication_slot('s')", "SELECT pg_replication_slot_advance('s', '1/0')",
+		"TABLE sluice.feed_log", "TABLE sluice.feed_rows", "SELECT pg_sluice.read_changes('{}')", "SELECT pg_sluice.capture('I', 1, 1)",
+		"CREATE ROLE accomplice REPLICATION", "CREATE PUBLICATION q FOR ALL TABLES", "CREATE PUBLICATION q FOR TABLES IN SCHEMA public")
+	s.Run("ALTER ROLE reader REPLICATION")
+	s.Want("t", "SELECT rolreplication FROM pg_roles WHERE rolname = 'reader'")
+	c := dial(t, dsn.String())
+	c.Run("CREATE_REPLICATION_SLOT passing TEMPORARY LOGICAL pgoutput")
+	s.Run("ALTER ROLE reader NOREPLICATION")
+	c.Fails("42501", startSlot)
+	testcluster.Check(t, c.Close(t.Context()))
+	s.Await("s", "SELECT slot_name FROM pg_replication_slots")
+	s.RunEach("REVOKE CREATE ON DATABASE sluice FROM reader", "DROP ROLE reader")
+}
+
+func TestBadCommandsLeaveTheConnectionUsable(t *testing.T) {
+	s, c := published(t), dial(t, cluster.DSNs()[1])
+	c.Fails("42704", startSlot, "DROP_REPLICATION_SLOT s")
+	s.Run(createSlot)
+	c.Fails("42704", strings.Replace(startSlot, "'p'", "'p,q'", 1))
+	c.Fails("42710", "CREATE_REPLICATION_SLOT s LOGICAL pgoutput", createSlot)
+	c.Fails("42602", `CREATE_REPLICATION_SLOT "A'b" LOGICAL pgoutput`)
+	c.Fails("42601", "IDENTIFY_SYSTEM now", "START_REPLICATION SLOT s LOGICAL here")
+	c.Fails("0A000", "BASE_BACKUP", "CREATE_REPLICATION_SLOT x PHYSICAL", "CREATE_REPLICATION_SLOT x LOGICAL wal2json", strings.Replace(startSlot, "(", "(binary, ", 1))
+	c.Want("logical", "SHOW wal_level")
+	c.Want("p|public|t", "SELECT pubname, schemaname, tablename FROM pg_publication_tables")
+	if got, want := c.Run("IDENTIFY_SYSTEM"), "|1|"+position(s).String()+"|sluice"; !strings.HasSuffix(got, want) {
+		t.Errorf("the system is %s", got)
+	}
+}
