@@ -4,11 +4,45 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
+	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // beatGaps has the least time between two beats. While processors are short, what fewer beats save is worth more than the wait for one.
-var beatGaps = [...]time.Duration{strain.Easy: 0, strain.Busy: 500 * time.Microsecond, strain.Saturated: time.Millisecond}
+var beatGaps = [...]oracle.Gaps{
+	strain.Easy:      {},
+	strain.Busy:      {Patient: 2 * time.Millisecond},
+	strain.Saturated: {Patient: 2 * time.Millisecond, Hurried: time.Millisecond},
+}
+
+// A client that sends batch after batch waits for a beat each time, in one transaction or in many.
+// So only the first patientBatches of a chain are patient. A pause of chainPause ends it. See journal/queues.md.
+const (
+	patientBatches = 3
+	chainPause     = 50 * time.Millisecond
+)
+
+// chain counts a session's batches in a row.
+type chain struct {
+	length int
+	sentAt time.Duration
+}
+
+func (c *chain) extend(now time.Duration) {
+	if now-c.sentAt >= chainPause {
+		c.length = 0
+	}
+	c.length, c.sentAt = c.length+1, now
+}
+
+func (c *chain) isPatient() bool { return c.length <= patientBatches }
+
+// hurryBeat comes before a beat is asked for, and needs t.mu.
+func (t *Txn) hurryBeat() {
+	if !t.chain.isPatient() {
+		t.manager.config.Oracle.Hurry()
+	}
+}
 
 func (m *Manager) watchBeats() {
 	askBeat := m.config.Oracle.AskBeat
@@ -21,5 +55,5 @@ func (m *Manager) watchBeats() {
 
 // paceBeats takes the strain that a shard has reported.
 func (m *Manager) paceBeats(shard strain.Level) {
-	m.config.Oracle.Pace(beatGaps[min(max(shard, strain.Now()), strain.Saturated)])
+	m.config.Oracle.Pace(&beatGaps[min(max(shard, strain.Now()), strain.Saturated)])
 }

@@ -39,6 +39,8 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 		return nil, t.fail(err)
 	}
 	err = t.do(func() error {
+		t.chain.extend(time.Since(epoch))
+		t.hurryBeat()
 		r.core.Alone = len(t.active) == 0
 		return t.core.Send(&r.core)
 	})

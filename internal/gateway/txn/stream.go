@@ -37,6 +37,7 @@ func (e *env) Replayable() bool           { return e.replayable }
 
 func (e *env) AskTick(serial uint64) {
 	e.askedAt = e.Now()
+	(*Txn)(e).hurryBeat()
 	e.manager.config.Oracle.Notify(e, serial)
 }
 

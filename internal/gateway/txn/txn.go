@@ -66,6 +66,7 @@ type Txn struct {
 	// begun is what each attempt starts with, and options what the next statement runs with.
 	begun, options Options
 	startedAt      time.Time
+	chain          chain
 	place          admit.Place
 	// These are the records of transactions that open as this one did, or nil.
 	habit, unseeing *habit

@@ -27,7 +27,7 @@ type Client struct {
 	last    atomic.Uint64
 	oldest  atomic.Pointer[func() timestamp.Timestamp]
 	watcher atomic.Pointer[Watcher]
-	gap     atomic.Int64
+	gaps    atomic.Pointer[Gaps]
 	// silent counts the periods for which a beat has gone unanswered.
 	silent atomic.Int64
 
@@ -36,6 +36,8 @@ type Client struct {
 	// question is the last that was sent, and report the Oldest of the next.
 	question beat.Question
 	report   uint64
+	// hurried says that the next beat waits only for Gaps.Hurried.
+	hurried bool
 	// tickets wait for beats, in order.
 	tickets []*ticket
 	timer   *time.Timer
@@ -53,6 +55,7 @@ type Client struct {
 // NewClient returns a client of the meta nodes at the given link addresses.
 func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 	c := &Client{dialer: dialer, born: time.Now().Add(-time.Second)}
+	c.gaps.Store(new(Gaps))
 	c.learn(metaAddrs)
 	return c
 }
@@ -96,11 +99,21 @@ type waiter struct {
 // Watch sets the client's one Watcher.
 func (c *Client) Watch(w Watcher) { c.watcher.Store(&w) }
 
-// Pace sets the least time between two beats.
-func (c *Client) Pace(gap time.Duration) {
-	if c.gap.Load() != int64(gap) {
-		c.gap.Store(int64(gap))
+// Gaps are the least times between two beats, without and with a call of Hurry.
+type Gaps struct{ Patient, Hurried time.Duration }
+
+// Pace sets the gaps, which the caller must not change afterwards.
+func (c *Client) Pace(gaps *Gaps) {
+	if c.gaps.Load() != gaps {
+		c.gaps.Store(gaps)
 	}
+}
+
+// Hurry lets the next beat that is asked for begin after the shorter gap.
+func (c *Client) Hurry() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hurried = true
 }
 
 // AskBeat returns the serial of the first beat that begins after the call, and sees to it that it does. It does not block.
@@ -245,10 +258,18 @@ func (c *Client) ticket(starts bool) *ticket {
 	return c.tickets[len(c.tickets)-1]
 }
 
+func (c *Client) nextGap() time.Duration {
+	if c.hurried {
+		return c.gaps.Load().Hurried
+	}
+	return c.gaps.Load().Patient
+}
+
 func (c *Client) poll() {
-	now, gap := time.Since(c.born), time.Duration(c.gap.Load())
-	m := c.asker.Poll(now, gap)
+	now := time.Since(c.born)
+	m := c.asker.Poll(now, c.nextGap())
 	if m.Question.Serial != 0 {
+		c.hurried = c.hurried && m.Question.Serial == c.question.Serial
 		c.question = m.Question
 		c.question.Oldest = c.report
 		c.ask(m.Everyone)
@@ -263,7 +284,7 @@ func (c *Client) poll() {
 		go (*w).Late(m.Late)
 	}
 	// A timer that rings too early costs less than setting it for every beat.
-	at, due := c.asker.Deadline(gap)
+	at, due := c.asker.Deadline(c.nextGap())
 	if !due || c.users == 0 || c.ringsAt != 0 && c.ringsAt <= at {
 		return
 	}
