@@ -53,12 +53,7 @@ var (
 // Init makes this process a node. It joins Linux's batch class, as will the PostgreSQL that it starts. A process
 // that is woken then preempts nobody, so on a busy machine messages gather and each wake-up does more.
 func Init() {
-	eachThread(func(id int) {
-		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-			attr.Policy = unix.SCHED_BATCH
-			_ = unix.SchedSetAttr(id, attr, 0)
-		}
-	})
+	eachThread(batch.give)
 	mu.Lock()
 	defer mu.Unlock()
 	threads = &threadCount{now: 1, most: MaxThreads}

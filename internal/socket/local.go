@@ -106,6 +106,16 @@ func (l *Local) Write(p []byte) (n int, err error) {
 	return n + rest, err
 }
 
+// Peer returns the id of the process that connected, or zero.
+func (l *Local) Peer() (pid int) {
+	_ = l.rawSocket.Control(func(fd uintptr) {
+		if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+			pid = int(peer.Pid)
+		}
+	})
+	return pid
+}
+
 // Close also ends a Read or Write that is under way.
 func (l *Local) Close() error {
 	l.shutDown()

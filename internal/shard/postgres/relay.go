@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/socket"
@@ -107,6 +108,7 @@ func (s *Server) relayReceiver(ctx context.Context, conn net.Conn, upstream Upst
 	if err != nil {
 		return err
 	}
+	defer cores.Expedite(receiver.Peer())()
 	defer context.AfterFunc(ctx, func() { _ = receiver.Close() })()
 	return replicate.Relay(gate, receiver, primary.Conn)
 }
