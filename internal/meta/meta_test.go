@@ -116,6 +116,21 @@ func TestMetaNode(t *testing.T) {
 		}
 	})
 
+	t.Run("only a hurried beat comes before its gap", func(t *testing.T) {
+		gateway := oracle.NewClient(addrs, dialer)
+		first := must(gateway.Tick(ctx))
+		gateway.Pace(&oracle.Gaps{Patient: time.Hour})
+		gateway.Hurry()
+		if second := must(gateway.Tick(ctx)); !first.Less(second) {
+			t.Errorf("%v came after %v", second, first)
+		}
+		brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		if _, err := gateway.Tick(brief); err == nil {
+			t.Error("the next beat was hurried too")
+		}
+	})
+
 	t.Run("an open snapshot holds back the horizon", func(t *testing.T) {
 		gateway, shard := oracle.NewClient(addrs, dialer), oracle.NewClient(addrs, dialer)
 		var open atomic.Uint64
