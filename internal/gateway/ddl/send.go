@@ -131,6 +131,12 @@ func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]repl
 			parts = append(parts, c.part(s, shard, i > 0))
 		}
 	}
+	// At READ COMMITTED each statement on several shards would otherwise take a round trip, for a snapshot that these do not need.
+	if c.locked && !slices.ContainsFunc(parts, func(part txn.Statement) bool { return !part.Blind() }) {
+		for i := range parts {
+			parts[i].Joined = i > 0 && len(shards) > 1
+		}
+	}
 	run, err := c.start(parts)
 	if err != nil {
 		return nil, err
