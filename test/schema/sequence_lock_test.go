@@ -57,7 +57,6 @@ func TestAnInsertDrawsItsKeyAfterTheLockThatItWaitedFor(t *testing.T) {
 	}
 }
 
-// The lock is taken by a description, which any DDL makes stale.
 func TestAnInsertThatDrawsPassesOverOthersDDL(t *testing.T) {
 	_, s := beginKeyed(t)
 	other := open(t, 1)

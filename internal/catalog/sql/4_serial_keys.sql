@@ -14,3 +14,12 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON FUNCTION sluice.draw_keys FROM PUBLIC;
+
+-- Takes the lock of an INSERT whose own transaction is about to draw.
+CREATE FUNCTION sluice.lock_for_insert(relation text, token bytea) RETURNS SETOF void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  -- LOCK of a view would lock all its tables, by its owner's rights.
+  IF sluice.authorize(token) IS NOT NULL AND (pg_identify_object('pg_class'::regclass, relation::regclass, 0)).type = 'table' THEN
+    EXECUTE 'LOCK ONLY ' || relation || ' IN ROW EXCLUSIVE MODE';
+  END IF;
+END $$;

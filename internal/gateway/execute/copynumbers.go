@@ -49,7 +49,7 @@ func (c *copyIn) planTurns(config *copyin.Config, numbered []string) {
 }
 
 // lockTable takes the COPY's lock on shard 0, so that no value is drawn while another transaction keeps writers out.
-// Any DDL makes a description stale, so this must come before the input, while the statement can still be planned again.
+// It comes before the input, while the statement can still be planned again.
 func (c *copyIn) lockTable() error {
 	if !slices.ContainsFunc(c.defaulted, func(column *catalog.Column) bool {
 		return column.Sequence != 0 && (c.plan.Format.Default != nil || !slices.Contains(c.plan.Columns, column.Name))
@@ -59,9 +59,7 @@ func (c *copyIn) lockTable() error {
 	r, all := c.run, target{shard: 0, keys: shardwire.Keys{All: true}}
 	access := c.plan.Access
 	access.Sight, access.Steady = shardwire.Blind, ""
-	for _, s := range lockForInsert(access, c.relation.QualifiedName()) {
-		r.queue(c.part(txn.Statement{Statement: s}, all))
-	}
+	r.queue(c.part(lockForInsert(access, c.relation.QualifiedName()), all))
 	if err := r.send(txn.Batch{More: true}); err != nil {
 		return err
 	}

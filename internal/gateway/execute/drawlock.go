@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -12,16 +13,11 @@ import (
 // PostgreSQL locks an INSERT's table before it draws, so whoever keeps writers out knows that no value is on its way in.
 // A step that evaluates the rows on shard 0 does not name the table. So the transaction takes that lock there first.
 
-// lockForInsert returns statements that take the ROW EXCLUSIVE lock of some tables.
-// Unlike LOCK, describing an INSERT needs no right on the whole table.
-func lockForInsert(access shardwire.Access, tables ...string) (statements []shardwire.Statement) {
-	for _, table := range tables {
-		statements = append(statements, shardwire.Statement{
-			SQL: "INSERT INTO " + table + " DEFAULT VALUES", Options: shardwire.Describe, Effect: shardwire.Writes, Access: access,
-		})
-	}
-	// A description alone begins no transaction.
-	return append(statements, shardwire.Statement{SQL: "SELECT WHERE false", Effect: shardwire.Writes, Access: access})
+// lockForInsert returns a statement that takes a table's ROW EXCLUSIVE lock. Unlike LOCK, it needs no right on the whole table.
+func lockForInsert(access shardwire.Access, table string) txn.Statement {
+	s := catalog.Privileged("lock_for_insert", table)
+	s.Effect, s.Access = shardwire.Writes, access
+	return txn.Statement{Statement: s}
 }
 
 // locksTargets reports whether a step may draw values that a later one stores.
@@ -39,8 +35,11 @@ func (e *execution) lockTargets() error {
 	}
 	access := shardwire.Harmless
 	access.Proof, access.Sight, access.Writes = shardwire.Shallow, shardwire.Blind, e.query.Access.Writes
-	for i, s := range lockForInsert(access, e.targets...) {
-		e.run.queue(txn.Statement{Statement: s, Joined: i > 0})
+	for _, table := range e.targets {
+		e.run.queue(lockForInsert(access, table))
+	}
+	if e.evaluatesFewRows() && e.steps[0].Effect != shardwire.Reads {
+		return nil // that step reads no table and runs on the same branch, so the two go in one batch
 	}
 	if err := e.run.send(txn.Batch{More: true}); err != nil {
 		return err

@@ -29,10 +29,18 @@ func (p pour) explain(x *explainer) error {
 
 func (pour) cursorStep(*execution) *physical.Step { return nil }
 
+// evaluatesFewRows reports whether the first step only evaluates VALUES that are smaller than a piece. It then goes with the parts that are queued.
+func (e *execution) evaluatesFewRows() bool {
+	return e.values != nil && len(e.job.statement.Bind)+len(e.steps[0].SQL) < pieceSize
+}
+
 // insertPieces inserts all but the last piece, which it leaves as the source's table. It returns how many rows that took.
 func (p pour) insertPieces(e *execution) (inserted int64, err error) {
 	if err := e.checkDateStyle(p.Source); err != nil {
 		return 0, err
+	}
+	if e.evaluatesFewRows() {
+		return 0, e.gather(p.Source, nil)
 	}
 	r := e.run
 	reader, parts, err := e.open(p.Source, nil)
