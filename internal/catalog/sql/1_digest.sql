@@ -2,7 +2,8 @@
 
 -- Whether an index has the name of one that shards build one by one; see sluice.scaffolds.
 CREATE FUNCTION sluice.is_scaffold(index name) RETURNS boolean LANGUAGE sql IMMUTABLE
-  RETURN index ~ '^sluice_building_\d{1,10}_[0-9a-f]{8}$|_cc(new|old)\d*$';
+  RETURN (index LIKE 'sluice%' OR index LIKE '%cc%') -- which spares most names the slower test
+    AND index ~ '^sluice_building_\d{1,10}_[0-9a-f]{8}$|_cc(new|old)\d*$';
 
 CREATE FUNCTION sluice.digest() RETURNS numeric LANGUAGE plpgsql AS $$
 BEGIN

@@ -31,6 +31,9 @@ $$;
 
 CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  IF NOT sluice.wrote('{pg_class, pg_authid}') THEN
+    RETURN;
+  END IF;
   -- An UPDATE of no rows would still have the node compare all roles before the commit.
   IF NOT EXISTS (SELECT FROM pg_authid r WHERE NOT rolcanlogin AND NOT rolsuper AND r.oid >= 16384
     AND EXISTS (SELECT FROM pg_shdepend WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, r.oid, 'o'))) THEN

@@ -16,6 +16,10 @@ DECLARE
   d record;
   copy pg_proc;
 BEGIN
+  IF NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_proc'::regclass)
+    AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`') THEN
+    RETURN;
+  END IF;
   FOR d IN
     WITH wanted AS (
       SELECT DISTINCT sluice.stand_in_name(adrelid, attname) AS name, atttypid AS type, '(' || adbin::text || ')' AS tree,

@@ -144,6 +144,9 @@ END $$;
 -- A cache would be lost whenever a session changes backends. So CACHE is 1, except while DDL runs, which may copy or change it.
 CREATE FUNCTION sluice.hide_caches() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  IF NOT sluice.wrote('{pg_sequence}') THEN
+    RETURN;
+  END IF;
   INSERT INTO sluice.sequence_caches SELECT seqrelid, seqcache FROM pg_sequence WHERE seqcache <> 1;
   UPDATE pg_sequence SET seqcache = 1 WHERE seqcache <> 1;
 END $$;

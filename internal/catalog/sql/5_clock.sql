@@ -72,18 +72,26 @@ DECLARE
   place record;
 BEGIN
   FOR place IN SELECT catalog, field, owner, id FROM (
-    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger WHERE (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite WHERE oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef
+      WHERE (old_too OR sluice.wrote('{pg_attrdef}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint
+      WHERE (old_too OR sluice.wrote('{pg_constraint}')) AND oid >= 16384 AND conbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy
+      WHERE (old_too OR sluice.wrote('{pg_policy}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy
+      WHERE (old_too OR sluice.wrote('{pg_policy}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger
+      WHERE (old_too OR sluice.wrote('{pg_trigger}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite
+      WHERE (old_too OR sluice.wrote('{pg_rewrite}')) AND oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite
+      WHERE (old_too OR sluice.wrote('{pg_rewrite}')) AND oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
     UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc
-      WHERE oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
+      WHERE (old_too OR sluice.wrote('{pg_proc}')) AND oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
     UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc
-      WHERE oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
-    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
+      WHERE (old_too OR sluice.wrote('{pg_proc}')) AND oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
+    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type
+      WHERE (old_too OR sluice.wrote('{pg_type}')) AND oid >= 16384 AND typdefaultbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
   ) AS stored (catalog, field, owner, id, expression)
   WHERE catalog = coalesce(only_in, catalog) AND CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
   LOOP

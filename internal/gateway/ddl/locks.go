@@ -63,14 +63,14 @@ func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply
 	if locks == nil {
 		return c.do(first, release)
 	}
-	if err := c.do(c.others(), savepoint); err != nil {
-		return err
-	}
 	busy := 0
 	if sources == nil {
-		if busy, err = c.tryLocks(c.others(), asJSON(locks)); err != nil {
-			return err
-		}
+		busy, err = c.tryLocks(c.others(), asJSON(locks), savepoint)
+	} else {
+		err = c.do(c.others(), savepoint)
+	}
+	if err != nil {
+		return err
 	}
 	if busy < 0 {
 		return c.do(c.all(), release)
@@ -112,13 +112,13 @@ func (c *change) newLocks(before, after reply) ([]tableLock, error) {
 	return added, nil
 }
 
-// tryLocks returns a shard that did not give the locks in time, or -1.
-func (c *change) tryLocks(shards []int, locks string) (busy int, err error) {
-	replies, err := c.send(shards, privileged("take_locks", locks, lockPatience.String()))
+// tryLocks returns a shard that did not give the locks in time, or -1. Other statements may go before.
+func (c *change) tryLocks(shards []int, locks string, before ...shardwire.Statement) (busy int, err error) {
+	replies, err := c.send(shards, append(before, privileged("take_locks", locks, lockPatience.String()))...)
 	if err != nil {
 		return 0, err
 	}
-	if i := slices.IndexFunc(replies[0], func(r reply) bool { return r.value() != "t" }); i >= 0 {
+	if i := slices.IndexFunc(replies[len(before)], func(r reply) bool { return r.value() != "t" }); i >= 0 {
 		return shards[i], nil
 	}
 	return -1, nil
