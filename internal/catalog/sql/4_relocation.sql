@@ -146,7 +146,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION pg_sluice.add_relocation_trigger(target regclass, name name, event text, condition text, first pg_trigger) RETURNS void
-  LANGUAGE plpgsql SET session_replication_role = replica AS $$
+  LANGUAGE plpgsql AS $$
 DECLARE
   made oid;
 BEGIN
@@ -166,19 +166,26 @@ END $$;
 
 -- Gives each distributed table those triggers. Their names say all that they depend on, and sort before any other.
 -- Only a BEFORE trigger changes a key that no statement names, so other tables' updates hardly pay for them.
-CREATE FUNCTION sluice.watch_shard_keys() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.watch_shard_keys() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET enable_mergejoin = off AS $$
 DECLARE
   t record;
+  touched oid[];
 BEGIN
+  IF NOT sluice.wrote('{pg_seclabel, pg_trigger, pg_attribute}') THEN
+    RETURN;
+  END IF;
+  -- An upgrade concerns all tables.
+  touched := sluice.locked() || ARRAY(SELECT objoid FROM pg_seclabel WHERE (SELECT sluice.wrote('{}')) OR sluice.is_own(tableoid, ctid, xmin));
   FOR t IN WITH leaves AS MATERIALIZED (
       SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19) AS unnamed
-      FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r'
+      FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r' WHERE relation = ANY (touched)
     ), wanted AS (
       SELECT relation, concat_ws(' ', ' sluice leaves', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
       UNION ALL SELECT relation, concat_ws(' ', ' sluice arrives', r.oid, tgconstrindid, tgdeferrable, tginitdeferred)::name, NULL, NULL, NULL, r
       FROM leaves JOIN pg_trigger r ON tgrelid = relation AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
     ), present AS (
-      SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid IN ('pg_sluice.evict'::regproc, 'pg_sluice.check_parent'::regproc)
+      SELECT tgrelid AS relation, tgname, oid FROM pg_trigger
+      WHERE tgrelid = ANY (touched) AND tgfoid IN ('pg_sluice.evict'::regproc, 'pg_sluice.check_parent'::regproc)
     ) SELECT relation, tgname, attname, atttypid, unnamed, first, oid FROM wanted FULL JOIN present USING (relation, tgname)
     WHERE wanted.relation IS NULL OR oid IS NULL
   LOOP
