@@ -114,6 +114,9 @@ func (t *term) createDatabase() error {
 }
 
 func (t *term) install() error {
+	if t.KeepsCatalog {
+		return nil
+	}
 	cluster, err := t.config.Topology.Await(t.ctx)
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func oldDiskBesideLag(fate floorFate, leads bool) injection {
 		}
 		// Catching up has raised the floor beyond that copy. A later one is told from a sound disk only by the acknowledgements since.
 		if fate == floorKept {
-			if err := j.copyRunning(victim.Name, saved); err != nil {
+			if err := j.copyRunning(victim, saved); err != nil {
 				return err
 			}
 			j.awaitHealthy(ctx)
@@ -94,12 +94,15 @@ func oldDiskBesideLag(fate floorFate, leads bool) injection {
 	}
 }
 
-// copyRunning takes what a snapshot of a member's disk would.
-func (j *Injector) copyRunning(name, to string) error {
-	signal := func(sig syscall.Signal) error {
-		return errors.Join(local.Signal(sig, j.Cluster.PID(name)), j.Cluster.SignalPostgres(sig, name))
+// copyRunning takes what a snapshot of a member's disk would. The other nodes pause too, or a slow copy would depose a primary.
+func (j *Injector) copyRunning(member health.Node, to string) error {
+	signal := func(sig syscall.Signal) (err error) {
+		for _, name := range j.membersOf(member.Shard) {
+			err = errors.Join(err, local.Signal(sig, j.Cluster.PID(name)))
+		}
+		return errors.Join(err, j.Cluster.SignalPostgres(sig, member.Name))
 	}
-	return errors.Join(empty(to), signal(syscall.SIGSTOP), copyTree(j.Cluster.NodeDir(name), to), signal(syscall.SIGCONT))
+	return errors.Join(empty(to), signal(syscall.SIGSTOP), copyTree(j.Cluster.NodeDir(member.Name), to), signal(syscall.SIGCONT))
 }
 
 var mappedFloor = regexp.MustCompile(`(?m)/(sluice-floor-\w+)$`)
