@@ -75,7 +75,7 @@ Four shards of three on 6 cores of a slow virtual machine, with fsync. Three clu
 
 ## A serial key in a lone INSERT
 
-**This was taken out again**, since such a draw [does not hold the table's lock](bugs/key-drawn-before-table-lock.md). It is kept as [a patch](variants/serial-key-drawn-apart.patch).
+**This was taken out again**, since such a draw [does not hold the table's lock](bugs/key-drawn-before-table-lock.md). It is kept as [a patch](variants/serial-key-drawn-apart.patch). [Keys from the node](#keys-from-the-node) took its place.
 
 Such an insert ran at 0.3 of the rate of one that gives its key. Its row is evaluated on shard 0, which then had an xid, so three commits in four took two phases. That xid once made the draw durable. Since a shard holds back any answer that may show a value [until that is so](bugs/shown-value-repeats-after-failover.md), it is no longer needed.
 
@@ -89,3 +89,29 @@ If the statement is a whole transaction, runs no code, and stores nothing but it
 Only the ratios compare, since the machine's load changed.
 
 **Not built:** asking shard 0's node, as a long COPY does. It would batch the draws of many sessions, and spare a backend's transaction. But no backend would then know the value, and drivers that ask for `lastval()` after an insert would get an error or an older value. **The price** of what was built: the step comes before admission, and its wait for a locked sequence is not seen by the search for deadlocks, as that of a description is not. An insert after `BEGIN` still commits on two shards.
+
+## Keys from the node
+
+With its lock, an insert with a serial key took a trip for the lock, one for the draw and one for the row, and then a commit in two phases. That gave a quarter of the rate of one that brings its key.
+
+If the statement is a whole transaction, the gateway now asks shard 0's node for the key, and runs the statement as if the client had given it (`gateway/serial`). Each of the earlier objections needed an answer.
+
+| Objection | Answer |
+| --- | --- |
+| It draws under another's lock. | The node takes `ROW EXCLUSIVE NOWAIT` for the draw. If it cannot, the statement takes the general way, and waits where deadlocks are seen. |
+| A lock and a `setval` come between the draw and the row. | The answer has shard 0's clock. The commit treats the table as [held since then](table-locks.md), and is retried the general way. Without this a test stored an id twice. |
+| The key was given again, and its 23505 comes before any commit. | That error is retried once too. No test has shown the need. `ON CONFLICT` would hide it, and so takes the general way. |
+| No backend knows `currval`. | The backends forget the session's older values, and the gateway writes the key into a statement that asks. Stored code and cursors are refused it. So a session's first 16 inserts take the general way, and all once it has asked. |
+| Nobody checks rights. | The draw does, by the role. |
+
+After `BEGIN` the general way stays, since `currval` is promised there to stored code too. Its lock now travels with the draw.
+
+Rows a second from 8 clients of `pgbench`, on four shards of one with 10 idle cores, in three alternating runs of 2 s. The later build has other changes too, as the last row shows.
+
+| | 840dbdd3 | After |
+| --- | --- | --- |
+| Alone | 1,190; 1,237; 1,216 | 3,017; 2,618; 3,278 |
+| Between `BEGIN` and `COMMIT` | 1,260; 1,281; 1,137 | 1,497; 1,430; 1,722 |
+| The client gives the key | 4,424; 4,852; 4,742 | 4,580; 4,638; 5,452 |
+
+That is still [well below Citus](slow-paths.md#beside-citus), whose coordinator has the sequence in its own memory.

@@ -62,3 +62,49 @@ It sends each row as a message of its own. For a plain table the gateway passed 
 | After, without the page guard | 1.35 | 0.67 |
 
 So the [page guard](page-guard.md) was nearly all that remained. It judges each extension of a file, and each read of a page outside the shared buffers, of which there were 128 MB.
+
+## DDL again
+
+[measure.sh](slow-paths/measure.sh) gave the figures from here on.
+
+| Cause | Change | Gain, in single runs on 3 crowded cores |
+| --- | --- | --- |
+| At `READ COMMITTED` each statement on several shards is a wave, so a partition took twelve round trips to the other shards, not five. | Statements that need no snapshot go as one. | 200 partitions: 10.0 to 6.8 s |
+| The hidden trigger that moves rows was made under `session_replication_role`, which dropped all plans again. All tables were searched for it. | No setting, and only the tables touched. | 33.7 to 8.5 s, with statistics on |
+| Every catalog is searched after every statement. | `sluice.wrote` skips some that the transaction has not written. | Not timed by itself |
+
+Four shards of one on 10 idle cores, in three alternating runs. Each figure is the median of 15, in ms. Only the later build makes that trigger.
+
+| | 840dbdd3 | After |
+| --- | --- | --- |
+| `COMMENT` | 31, 30, 31 | 22, 21, 20 |
+| `CREATE FUNCTION` | 35, 35, 33 | 30, 27, 30 |
+| `CREATE INDEX` | 37, 42, 35 | 32, 31, 31 |
+| `DROP TABLE` | 39, 34, 31 | 34, 32, 31 |
+| Distributing an empty table | 45, 50, 45 | 43, 36, 34 |
+| `CREATE TABLE` | 51, 53, 49 | 43, 40, 38 |
+| `ADD COLUMN` | 61, 70, 61 | 54, 53, 53 |
+| 200 partitions, s in all | 11.5, 11.2, 11.0 | 11.6, 13.0, 10.8 |
+
+So most still miss 30 ms, and partitions gained nothing. A wrong guess was that the page guard is the cause, since each scan of a catalog asks for its length: without it the partitions took 9.0 s for 10.0. On shard 0, `describe` and `reconcile` take about a third each, spread over dozens of queries.
+
+## Beside Citus
+
+Citus 13.6 had four workers, and Sluice four shards of one. Both had PostgreSQL 15, `READ COMMITTED`, fsync on files in memory, and 128 MB of buffers a server. They took turns on 3 cores, clients included. The machine's load was about 200 on 32 cores, which hurts most where most processes must wake.
+
+| Transactions a second | Clients | Citus | Sluice |
+| --- | --- | --- | --- |
+| TPC-B | 1 | 239, 239, 336 | 72, 109, 95 |
+| | 8 | 347, 365, 520 | 308, 344, 250 |
+| `pgbench -N` | 1 | 351, 395, 453 | 221, 249, 139 |
+| | 8 | 665, 662, 1118 | 929, 809, 789 |
+| `pgbench -S` | 1 | 2280, 1873, 2166 | 743, 1033, 556 |
+| | 8 | 3426, 2911, 4735 | 3761, 5648, 5011 |
+| `oltp_read_write` | 1 | 58, 70, 80 | 31, 28, 27 |
+| | 8 | 179, 164, 218 | 117, 130, 136 |
+| `oltp_insert` | 1 | 2448, 1858, 2692 | 305, 188, 275 |
+| | 8 | 6741, 5613, 7284 | 1239, 816, 1161 |
+
+At a load of about 10, `oltp_insert` with 8 clients made 2,637 and 2,597 against 8,576 and 10,074. An insert that brings its key made 4,544 against 7,952, so no way of drawing keys could close that gap alone.
+
+In single runs at scale 10, `pgbench -i` took 4.4 s against Citus's 0.9, and distributing 4.3 against 0.8. Without the page guard they took 1.4 and 2.4 s. Neither was improved.

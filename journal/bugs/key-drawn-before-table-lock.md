@@ -12,13 +12,13 @@ The first step evaluates the rows on shard 0, and does not name the table. Postg
 
 ## Fix
 
-Every INSERT that may draw in an earlier step now does as `COPY` does (`execute/drawlock.go`). Its transaction describes an INSERT on shard 0, which takes `ROW EXCLUSIVE` and needs no right on the whole table. That costs a round trip for each statement, or for each run of like ones in a batch. Its rate has not been measured.
+Every INSERT that may draw in an earlier step now does as `COPY` does (`execute/drawlock.go`). Its transaction takes `ROW EXCLUSIVE` on shard 0, through a function that needs no right on the whole table.
 
 | Option | Finding |
 | --- | --- |
-| Send the lock in one batch with the first step | It would spare the trip. Built, and single rows still failed both tests. The reason was not found. |
+| Send the lock in one batch with the first step | Chosen for `VALUES`. At first single rows failed both tests: their step left in a batch of its own, ahead of the queued lock. |
 | Keep a lone insert's draw [apart](../sequences.md#a-serial-key-in-a-lone-insert), and only the lock in its transaction | Not built. It would hold one backend while it waits for another, and hold the table during a wait for the sequence that the search for deadlocks cannot see. |
-| Draw again if a strong lock was granted since the draw | Not built. It needs the draw's time among the [table locks](../table-locks.md) that a commit checks, and gives 40001 once rows have left. It is the way to get the lone insert's speed back. |
+| Draw again if a strong lock was granted since the draw | Chosen for [lone inserts](../sequences.md#keys-from-the-node). |
 
 ## Tests
 
