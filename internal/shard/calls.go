@@ -16,6 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/stash"
 )
 
 const (
@@ -106,6 +107,7 @@ func (n *node) mux() *link.Mux {
 	n.registerSplit(mux)
 	n.service.Register(mux)
 	rollcall.Register(mux)
+	stash.Serve(mux, n.stashDisk)
 	return mux
 }
 

@@ -18,8 +18,9 @@ import (
 )
 
 var (
-	seed     = flag.Uint64("seed", 1, "seed of the generated statements and input")
-	existing = flag.String("sluice", "", "connection string of a running cluster to use in place of new ones")
+	seed         = flag.Uint64("seed", 1, "seed of the generated statements and input")
+	gatherMemory = flag.String("gather-memory", "", "sluice.gather_memory for all sessions; with 0 all gathered rows spill")
+	existing     = flag.String("sluice", "", "connection string of a running cluster to use in place of new ones")
 )
 
 // cluster has three shards.
@@ -72,6 +73,9 @@ func open(t *testing.T, sluice, plain, schema string) *pair {
 		t.Cleanup(func() { _ = (*conn).Conn().Close() })
 	}
 	p.both(usualSettings(schema))
+	if *gatherMemory != "" {
+		p.must(p.sluice, "SET sluice.gather_memory = "+quote(*gatherMemory))
+	}
 	return p
 }
 

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // TestResults covers what the generator cannot: order, OIDs, limits and pipelines.
@@ -18,7 +16,7 @@ func TestResults(t *testing.T) {
 	plain := reference.DSN(t)
 	for name, test := range map[string]func(*pair){
 		"returning": returningFollowsValues, "pipeline": pipelineKeepsOrder, "oids": oidsAreShardZeros,
-		"keys": everyKeyTypeRoutes, "export": exportsAreWhole, "gather": gatherIsLimited, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,
+		"keys": everyKeyTypeRoutes, "export": exportsAreWhole, "gather": gatherSpills, "explain": explainNamesShards, "dates": datesSurviveOrAreRefused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := connect(t, sluiceDSN(), plain, "results_"+name)
@@ -128,18 +126,16 @@ func exportsAreWhole(p *pair) {
 	p.agree(statement{sql: "SELECT * FROM t"})
 }
 
-func gatherIsLimited(p *pair) {
+func gatherSpills(p *pair) {
 	p.both("INSERT INTO t SELECT i, repeat('x', 1 << 20) FROM generate_series(1, 70) i")
 	// A plain INSERT ... SELECT has no limit, and does not read its own rows.
 	p.both("BEGIN; INSERT INTO t VALUES (0, '')")
 	p.agree(statement{sql: "INSERT INTO t SELECT k + 100, v FROM t"})
 	p.agree(statement{sql: "SELECT count(*), sum(k * length(v)) FROM t"})
 	p.both("ROLLBACK")
-	// Five refusals would pass the gateway's limit, if they did not give their share back.
+	// Five runs would pass the gateway's limit on memory, if they kept their rows there.
 	for range 5 {
-		if a := p.run(p.sluice, statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t"}); a.err == nil || a.err.Code != sqlerr.CodeLimit {
-			p.t.Fatalf("gathering 70 MiB gave %v", a)
-		}
+		p.agree(statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t"})
 	}
 	p.agree(statement{sql: "SELECT length(string_agg(v, '' ORDER BY k)) FROM t WHERE k < 20"})
 }

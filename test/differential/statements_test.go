@@ -36,18 +36,31 @@ type workload func(p *pair, schema string) func(*generator, *tally) int
 func TestStatements(t *testing.T) {
 	onClusters(t, "s", *statements, func(p *pair, _ string) func(*generator, *tally) int {
 		p.createSchema()
+		return p.roundOnNewRows
+	})
+}
+
+// With no memory all gathered rows spill, and with a little some do.
+func TestStatementsThatSpill(t *testing.T) {
+	onClusters(t, "d", *statements, func(p *pair, _ string) func(*generator, *tally) int {
+		p.createSchema()
 		return func(g *generator, seen *tally) int {
-			p.reload(g.Rand)
-			g.wraps = true
-			n := p.round(g, seen)
-			for _, t := range tables {
-				if d := p.storageDiffers(t); d != "" {
-					seen.differ("after a round of statements, " + d)
-				}
-			}
-			return n
+			p.must(p.sluice, "SET sluice.gather_memory = "+pick(g, "0", "0", "'300B'"))
+			return p.roundOnNewRows(g, seen)
 		}
 	})
+}
+
+func (p *pair) roundOnNewRows(g *generator, seen *tally) int {
+	p.reload(g.Rand)
+	g.wraps = true
+	n := p.round(g, seen)
+	for _, t := range tables {
+		if d := p.storageDiffers(t); d != "" {
+			seen.differ("after a round of statements, " + d)
+		}
+	}
+	return n
 }
 
 // onClusters runs a workload on clusters of several sizes, in schemas whose names start with prefix.

@@ -1,4 +1,4 @@
-GRANT SET ON PARAMETER sluice.result_buffer, sluice.retry_timeout TO PUBLIC;
+GRANT SET ON PARAMETER sluice.gather_memory, sluice.result_buffer, sluice.retry_timeout TO PUBLIC;
 
 -- These would fail anyway with their caller's rights.
 REVOKE EXECUTE ON FUNCTION sluice.lend_role_rights, sluice.collect_role_rights,

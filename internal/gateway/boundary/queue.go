@@ -26,6 +26,9 @@ type segment struct {
 // NewQueue returns an empty Queue.
 func (b *Budget) NewQueue() Queue { return Queue{budget: b} }
 
+// Budget returns the one that q draws on.
+func (q *Queue) Budget() *Budget { return q.budget }
+
 // Len returns how many bytes q holds.
 func (q *Queue) Len() int64 { return q.tail - q.head }
 

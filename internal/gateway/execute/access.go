@@ -65,7 +65,7 @@ func (t target) accessFor(access shardwire.Access) shardwire.Access {
 func (e *execution) effect(step *physical.Step) shardwire.Effect {
 	_, explains := e.job.statement.Plan.Statement.(*plan.Explain) // which runs a step twice
 	bars := func(s *physical.Step) bool { return s != step && !s.Blind && !step.Polls }
-	if len(e.steps) == 1 || !step.Blind && !explains && !slices.ContainsFunc(e.stages, stage.overlaps) && !slices.ContainsFunc(e.steps, bars) {
+	if len(e.steps) == 1 || !step.Blind && !explains && !slices.ContainsFunc(e.steps, bars) {
 		return e.run.effect(e.job, e.query, step)
 	}
 	return step.Effect

@@ -18,7 +18,7 @@ import (
 
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *physical.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
-	fitted, err := plan.Fit(step, func(arg physical.Arg) (string, error) { return e.literal(arg, tables) })
+	fitted, err := plan.Fit(readingFiles(step, tables), func(arg physical.Arg) (string, error) { return e.literal(arg, tables) })
 	if err != nil {
 		return txn.Statement{}, err
 	}
@@ -74,6 +74,9 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 	env := &e.run.env
 	switch arg.Source {
 	case physical.FromStep:
+		if s := tables[arg.Step].spilled; s != nil {
+			return s.directory(arg.Index), nil
+		}
 		return tables[arg.Step].column(arg.Index).argument(pgtype.TextOID), nil
 	case physical.FromView:
 		rows, err := env.Host.View(arg.View)
@@ -99,7 +102,7 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 
 // literal returns one of the gateway's own values as SQL.
 func (e *execution) literal(arg physical.Arg, tables []*table) (string, error) {
-	if arg.Source == physical.FromStep {
+	if arg.Source == physical.FromStep && tables[arg.Step].spilled == nil {
 		return tables[arg.Step].column(arg.Index).literal(), nil
 	}
 	a, err := e.argument(arg, tables)

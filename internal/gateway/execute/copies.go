@@ -35,6 +35,7 @@ func (d everyCopy) add(e *execution, step *physical.Step, results pgwire.Formats
 	parts := e.newParts(nil)
 	c := &copies{parts: parts, compared: d.Compared}
 	for i, t := range e.run.resolve(&step.Route) {
+		e.supply(step, e.tables, t.shard)
 		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
 		// At READ COMMITTED the copies share a snapshot only if they start together.
 		if i > 0 && !e.run.env.txn.ReadsCommitted() {

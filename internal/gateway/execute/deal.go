@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // dealt gives each shard the gathered rows whose keys it owns.
@@ -28,24 +29,29 @@ func (d dealt) add(e *execution, step *physical.Step, results pgwire.Formats) (*
 	case len(targets) == 0:
 		targets = []target{{shard: e.run.anyShard()}}
 	}
-	parts, tables := e.newParts(owners), slices.Clone(e.tables)
-	shares := tables[d.Step].divide(owners, e.run.env.Catalog.Shards)
+	parts, rows := e.newParts(owners), e.tables[d.Step]
 	if parts.numbered = d.Numbered; d.Numbered {
 		results = withTextColumn(results)
 	}
-	for _, t := range targets {
-		tables[d.Step] = &shares[t.shard]
-		s, err := e.statement(step, tables, results)
-		if err != nil {
+	if rows.spilled != nil && e.prefix == "" {
+		parts.laterOwners = rows.spilled.owners
+		if parts.owners, err = parts.laterOwners.next(); err != nil {
 			return nil, err
 		}
-		e.addPart(parts, s, t)
 	}
-	return parts, nil
+	return parts, e.addShares(parts, step, results, map[int][]table{d.Step: rows.divide(owners, e.run.env.Catalog.Shards)}, targets)
 }
 
-// owners is deal for the gathered rows.
+// owners is deal for the gathered rows. Those that have spilled keep their own list of owners.
 func (d dealt) owners(e *execution) (owners []int, targets []target, err error) {
+	if rows := e.tables[d.Step]; rows.spilled != nil {
+		for shard, share := range rows.divide(nil, e.run.env.Catalog.Shards) {
+			if share.rows > 0 {
+				targets = append(targets, target{shard: shard, keys: shardwire.Keys{All: true}})
+			}
+		}
+		return nil, targets, nil
+	}
 	hashes, err := e.hashColumn(e.tables[d.Step].column(d.Column), d.Type)
 	if err != nil {
 		return nil, nil, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // dispatch gives shards their parts of a step, as a physical.Dispatch says.
@@ -26,6 +27,8 @@ func dispatchOf(step *physical.Step) dispatch {
 		return unnarrowed
 	case *physical.Narrow:
 		return routed{d}
+	case *physical.Repartition:
+		return repartitioned{d}
 	case *physical.Deal:
 		return dealt{d}
 	case *physical.Copies:
@@ -37,7 +40,14 @@ func dispatchOf(step *physical.Step) dispatch {
 // addStep queues a step's parts.
 func (e *execution) addStep(step *physical.Step, results pgwire.Formats) (*partSet, error) {
 	e.joined = e.joined && !step.Afresh
-	return dispatchOf(step).add(e, step, results)
+	if e.sizes != nil && e.query.Effect == shardwire.Reads { // a report gives way to short transactions
+		e.run.flags |= shardwire.Bulk | shardwire.Large
+	}
+	parts, err := dispatchOf(step).add(e, step, results)
+	if err == nil && e.uploads != nil {
+		err = e.sendFiles()
+	}
+	return parts, err
 }
 
 // routed sends a step to the shards of its Route.
@@ -62,6 +72,7 @@ func (d routed) add(e *execution, step *physical.Step, results pgwire.Formats) (
 				return nil, err
 			}
 		}
+		e.supply(step, e.tables, t.shard)
 		e.addPart(parts, s, t)
 	}
 	return parts, nil
@@ -79,7 +90,7 @@ func (d routed) targets(e *execution, step *physical.Step) []target {
 	for _, keys := range d.Within.Columns {
 		column := e.tables[keys.Step].column(keys.Column)
 		// EXPLAIN without ANALYZE gathers nothing.
-		if column.count > fewRows*e.run.env.Catalog.Shards || column.count == 0 && e.prefix != "" {
+		if e.tables[keys.Step].spilled != nil || column.count > fewRows*e.run.env.Catalog.Shards || column.count == 0 && e.prefix != "" {
 			return e.run.resolve(&step.Route)
 		}
 		for rest := column.elements(); len(rest) > 0; {

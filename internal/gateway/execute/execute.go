@@ -5,7 +5,7 @@
 // the parameters of a later step. It evaluates no expression itself, and only adds up and compares integers.
 //
 // Rows stay raw PostgreSQL messages throughout, and none costs an allocation.
-// Only gathered rows are kept whole, within MaxGather. Clients see shard 0's OIDs alone.
+// Only gathered rows are kept whole, and many go to disk (collect.go, spilled.go). Clients see shard 0's OIDs alone.
 //
 // A Run (run.go) cuts statements into batches. Each query is routed (query.go, route.go) or else runs
 // its Program, of which each operation is a type (stage.go, dispatch.go). All parts
@@ -62,6 +62,8 @@ type Env struct {
 	// Patience is how long that may wait for shard 0 to serve, and LockTimeout, unless zero, for a lock.
 	Patience, LockTimeout time.Duration
 	Host                  Host
+	// GatherMemory is how many bytes of a step's rows count as few.
+	GatherMemory int64
 
 	// Last is the shard to which statements were last sent, if that was one.
 	Last int

@@ -50,7 +50,12 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 		r.env.txn.Record()
 	}
 	r.params.resultFormats = nil
-	steps, err := e.explain(explain)
+	var steps []explained
+	err = e.adapting(explain.Plan, func(adapted *execution) (err error) {
+		e = adapted
+		steps, err = e.explain(explain)
+		return err
+	})
 	if err == nil {
 		err = r.checkGlobalKeys()
 	}
@@ -75,13 +80,24 @@ type explainer struct {
 
 func (e *execution) explain(options *plan.Explain) ([]explained, error) {
 	x := &explainer{execution: e, options: options}
-	for _, s := range e.stages {
-		if err := s.explain(x); err != nil {
-			return nil, err
-		}
+	if err := e.prepare(); err != nil {
+		return nil, err
+	}
+	if err := x.showStages(); err != nil {
+		return nil, err
 	}
 	err := e.ending.explain(x)
 	return x.shown, err
+}
+
+func (x *explainer) showStages() error {
+	x.shown = nil
+	for i := 0; i < len(x.stages); i++ {
+		if err := x.stages[i].explain(x); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // actionOf names a step by its dispatch, if that has a name.

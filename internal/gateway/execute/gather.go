@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"slices"
+
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -9,7 +11,7 @@ import (
 )
 
 const (
-	// MaxGather is how many bytes of rows one statement may gather for its later steps.
+	// MaxGather is how many bytes of rows one statement may keep in memory. Few kinds cannot spill long before.
 	MaxGather = 64 << 20
 	// MaxGatherTotal is the same for all of a gateway's statements together.
 	MaxGatherTotal = 256 << 20
@@ -17,6 +19,8 @@ const (
 	pieceSize = 8 << 20
 	// plannedRows is how many gathered rows justify planning a step for them.
 	plannedRows = 500
+	// maxRescanned is how many still count as few, if a correlated subquery reads them for each outer row.
+	maxRescanned = 1000
 )
 
 // gather runs a physical.Gather.
@@ -29,18 +33,36 @@ func (g gather) run(e *execution) error {
 	if err := e.checkDateStyle(g.Step); err != nil {
 		return err
 	}
-	if e.checksGuesses && g.Guess {
-		e.guessLimit = e.run.gathered + maxGuess
-		defer func() { e.guessLimit = 0 }()
+	c := collector{execution: e, step: g.Step, table: new(table), by: g.Groups}
+	c.guessed = g.Guess && g.Step.Effect == shardwire.Reads && e.mayStartOver()
+	rescans := func(s *physical.Step) bool { return slices.Contains(s.Rescans, len(e.tables)-1) }
+	switch err := c.collect(); {
+	case err != nil:
+		return err
+	case c.guessed && c.table.rows > maxRescanned && slices.ContainsFunc(e.steps, rescans):
+		return errWrongGuess
+	case c.table.spilled != nil && g.Groups != nil && e.planned != nil:
+		return e.regroup()
 	}
-	return e.gather(g.Step, e.after(g.Step))
+	return nil
 }
 
-func (g gather) explain(x *explainer) error { return x.showGathered(g.Step) }
-func (g gather) allowsCursor() bool         { return g.Step.Effect == shardwire.Reads }
-func (gather) overlaps() bool               { return false }
+// Without ANALYZE, a guess is judged by the shard's estimate.
+func (g gather) explain(x *explainer) error {
+	if g.Guess && !x.options.Analyze && x.mayStartOver() {
+		size, err := x.expectedSize(g.Step)
+		if err != nil {
+			return err
+		} else if size > float64(x.run.env.GatherMemory) {
+			return errWrongGuess
+		}
+	}
+	return x.showEarlier(g.Step, func() error { return g.run(x.execution) })
+}
 
-// gather runs a step in a batch of its own, and keeps its rows.
+func (g gather) allowsCursor() bool { return g.Step.Effect == shardwire.Reads }
+
+// gather runs a step in a batch of its own, and keeps its rows in memory.
 func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 	e.run.later = e.announce(later)
 	defer func() { e.run.later = nil }()
@@ -49,6 +71,11 @@ func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 	if err == nil {
 		err = e.drain(parts, gathered.add)
 	}
+	return e.keep(step, gathered, err)
+}
+
+// keep notes the end of such a step.
+func (e *execution) keep(step *physical.Step, gathered *table, err error) error {
 	if err != nil {
 		return e.run.keyWrites.explainMisplaced(err)
 	}
@@ -83,14 +110,19 @@ func (e *execution) announce(steps []*physical.Step) (parts []txn.Statement) {
 // drain sends parts as a batch of their own, and reads their rows. Taking the
 // shards in order makes a final step's result the same from run to run.
 func (e *execution) drain(parts *partSet, use func(row [][]byte)) error {
-	parts.more = true
-	if err := e.run.send(txn.Batch{More: true}); err != nil {
+	if err := e.sendEarlier(parts); err != nil {
 		return err
 	}
 	if err := e.each(parts.rows(true), use); err != nil {
 		return err
 	}
 	return e.run.endBatch()
+}
+
+// sendEarlier sends the parts of a step that others follow.
+func (e *execution) sendEarlier(parts *partSet) error {
+	parts.more = true
+	return e.run.send(txn.Batch{More: true})
 }
 
 // each reads rows to their end, counts them against the limits, and keeps their notices for the client.
@@ -104,10 +136,6 @@ func (e *execution) each(rows stream, use func(row [][]byte)) error {
 		if err := e.run.reserve(len(messages)); err != nil {
 			e.overflowed = true
 			return err
-		}
-		if e.guessLimit > 0 && e.run.gathered > e.guessLimit {
-			e.overflowed = true
-			return errWrongGuess
 		}
 		for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 			if m.Type() != dataRow {
@@ -166,6 +194,7 @@ func (e *execution) open(step *physical.Step, later []*physical.Step) (*Run, *pa
 	reader := &Run{x: r.x, session: r.session, env: r.env, params: r.params, times: r.times, keyWrites: r.keyWrites, later: e.announce(later)}
 	e.run = reader
 	parts, err := e.addStep(step, nil)
+	r.scratch.files = append(r.scratch.files, reader.scratch.files...)
 	if e.run = r; err == nil {
 		err = reader.send(txn.Batch{More: true, Pauses: true})
 	}

@@ -52,7 +52,11 @@ func (s *interleave) Next() ([]byte, error) {
 		}
 		switch {
 		case len(p.owners) > 0 && (m == nil || m.Type() == dataRow):
-			p.owners = p.owners[1:]
+			if p.owners = p.owners[1:]; len(p.owners) == 0 {
+				if p.owners, err = p.laterOwners.next(); err != nil {
+					return nil, err
+				}
+			}
 		case m == nil:
 			s.leftover++
 		}

@@ -62,7 +62,11 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		}
 		j.locksAhead = true
 	}
-	rows, err := e.startByAnyMethod(p)
+	var rows result
+	err = e.adapting(p, func(e *execution) (err error) {
+		rows, err = e.start()
+		return err
+	})
 	j.result = r.withKeysChecked(rows)
 	return true, err
 }
@@ -111,7 +115,7 @@ func (r *Run) choose(j *job, p *plan.Plan, q *plan.Query, first bool) (*executio
 	if split := r.split(j, q.Split); split != nil {
 		return &execution{run: r, job: j, query: q, ending: split}, nil
 	}
-	program, err := r.program(j, p, q, plan.Hopeful, first)
+	program, err := r.program(j, p, q, nil, first)
 	if program == nil || err != nil {
 		return nil, err
 	}

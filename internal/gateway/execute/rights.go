@@ -20,14 +20,13 @@ type grantee struct {
 
 // program returns the Program that fits the caller, once PostgreSQL has checked the caller's rights if need be.
 // It returns nil if that takes round trips, and the statement is not the first of its batch.
-func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, first bool) (*physical.Program, error) {
-	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.txn.ReadsCommitted(), Method: method}
-	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
+func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, sizes plan.Estimator, first bool) (*physical.Program, error) {
+	caller := r.caller(j, q, sizes)
 	known := &j.shape.program
 	if caller.ReadsCommitted {
 		known = &j.shape.committedProgram
 	}
-	if method != plan.Hopeful || caller.SpellsDates {
+	if sizes != nil || caller.SpellsDates {
 		known = new(atomic.Pointer[physical.Program])
 	}
 	if program := known.Load(); program != nil || !first {
@@ -61,6 +60,16 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, method plan.Method, f
 	}
 	caller.Restricted = true
 	return r.spread(q, d, caller)
+}
+
+// caller asks for a Program that goes by sizes, unless those are nil.
+func (r *Run) caller(j *job, q *plan.Query, sizes plan.Estimator) plan.Caller {
+	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.txn.ReadsCommitted(), Sizes: sizes}
+	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
+	if sizes != nil {
+		caller.Method = plan.Sized
+	}
+	return caller
 }
 
 func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*physical.Program, error) {

@@ -56,6 +56,7 @@ type Run struct {
 	loan *loan.Loan
 	// gathered is this Run's share of Executor.gathered.
 	gathered int64
+	scratch  scratch
 
 	// ahead has the statements that lookAhead has tried, with their first step's rows if that went well.
 	ahead map[*Statement]*execution
@@ -244,6 +245,7 @@ func (r *Run) clear() {
 	if r.gathered != 0 {
 		r.release(0)
 	}
+	r.scratch.free()
 }
 
 // add appends a statement's parts to the batch. It returns false if the statement must start a batch of its own.

@@ -30,6 +30,8 @@ type shape struct {
 	granted sync.Map
 	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.
 	bulky, large atomic.Bool
+	// misguessed says that the last run had more rows than its first Program was made for.
+	misguessed atomic.Bool
 }
 
 const (

@@ -16,8 +16,6 @@ type stage interface {
 	explain(x *explainer) error
 	// allowsCursor reports whether it may run to its end before a cursor that locks rows only as they are fetched.
 	allowsCursor() bool
-	// overlaps reports whether one of its steps is still being read while another runs.
-	overlaps() bool
 }
 
 // ending runs a physical.Ending, or a split INSERT.
@@ -34,8 +32,6 @@ func stageOf(s physical.Stage) stage {
 	switch s := s.(type) {
 	case *physical.Gather:
 		return gather{s}
-	case *physical.Reduce:
-		return reduce{s}
 	case *physical.Claim:
 		return claim{s}
 	}
@@ -46,6 +42,8 @@ func endingOf(end physical.Ending) ending {
 	switch end := end.(type) {
 	case *physical.Return:
 		return returning{end}
+	case *physical.FirstRows:
+		return firstRows{end}
 	case *physical.Fold:
 		return fold{end}
 	case *physical.Pour:
@@ -64,7 +62,8 @@ type execution struct {
 	query  *plan.Query
 	stages []stage
 	ending ending
-	// steps, values and targets are the Program's. A split INSERT has none.
+	// steps, values and targets are the program's. A split INSERT has none.
+	program *physical.Program
 	steps   []*physical.Step
 	values  *physical.Deal
 	targets []string
@@ -81,23 +80,35 @@ type execution struct {
 	joined bool
 	// candidates is the value of physical.Candidates.
 	candidates int64
-	// checksGuesses says that a wrong guess ends the execution, which is when Run.gathered passes guessLimit.
-	checksGuesses bool
-	guessLimit    int64
+	// uploads are for the step that is being added.
+	uploads []upload
+
+	// planned, unless nil, is the plan to ask for another Program. Sizes and large are what the present one was asked for with.
+	planned *plan.Plan
+	sizes   plan.Estimator
+	large   uint64
 	// overflowed says that it ended for gathering too much.
 	overflowed bool
 }
 
 func (r *Run) newExecution(j *job, q *plan.Query, p *physical.Program) *execution {
-	e := &execution{run: r, job: j, query: q, ending: endingOf(p.Ending), steps: p.Steps, values: p.Values, targets: p.Targets}
+	e := &execution{run: r, job: j, query: q}
+	e.follow(p)
+	return e
+}
+
+func (e *execution) follow(p *physical.Program) {
+	e.program, e.stages, e.ending, e.steps, e.values, e.targets = p, nil, endingOf(p.Ending), p.Steps, p.Values, p.Targets
 	for _, s := range p.Stages {
 		e.stages = append(e.stages, stageOf(s))
 	}
-	return e
 }
 
 // start runs the stages, and queues the ending's parts.
 func (e *execution) start() (result, error) {
+	if err := e.prepare(); err != nil {
+		return nil, err
+	}
 	if err := e.runStages(); err != nil {
 		return nil, err
 	}
@@ -108,8 +119,9 @@ func (e *execution) runStages() error {
 	if err := e.lockTargets(); err != nil {
 		return err
 	}
-	for _, s := range e.stages {
-		if err := s.run(e); err != nil {
+	// A stage may replace those after it.
+	for i := 0; i < len(e.stages); i++ {
+		if err := e.stages[i].run(e); err != nil {
 			return err
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -37,31 +35,12 @@ func gatherAnd(first, last *physical.Step, end physical.Ending) *physical.Progra
 
 var mebibyte = strings.Repeat("x", 1<<20)
 
-func TestGatherHasALimit(t *testing.T) {
+func TestRowsThatCannotSpillHaveALimit(t *testing.T) {
 	list, use := step("list", firstShard), step("use", firstShard, 0)
 	f := &fakeShards{answer: func(call) []string { return slices.Repeat([]string{mebibyte}, MaxGather>>20) }}
 	q := &plan.Query{Command: "UPDATE", Effect: shardwire.Writes}
 	expect(t, "result", readResult(f.start(t, planned(q, gatherAnd(list, use, &physical.Return{Step: use})))), sqlerr.CodeLimit)
 	expect(t, "batches", f.sent, "list@0")
-}
-
-func TestReduceKeepsEqualValuesInOnePiece(t *testing.T) {
-	source, each, last := step("source", allShards), step("each", firstShard), step("last", firstShard, 1)
-	each.Args = []physical.Arg{{Source: physical.FromStep, Index: 1}}
-	f := &fakeShards{answer: func(c call) []string {
-		switch c.sql {
-		case "source":
-			return []string{mebibyte + " 1", mebibyte + " 2", mebibyte + " 2", mebibyte + " 3"}
-		case "each":
-			return []string{strings.Join(c.args[0], "")}
-		}
-		return c.args[0]
-	}}
-	got := f.run(t, "SELECT", &physical.Program{
-		Stages: []physical.Stage{&physical.Reduce{Source: source, Each: each, Order: []physical.SortKey{{Column: 1, Type: pgtype.Int8OID}}}},
-		Ending: &physical.Return{Step: last}, Steps: []*physical.Step{source, each, last},
-	})
-	expect(t, "pieces", got, "111122222222", "3333", "SELECT 2")
 }
 
 func claimOfTwo() *physical.Program {
@@ -137,8 +116,6 @@ func TestEveryOperationExplainsEachOfItsSteps(t *testing.T) {
 		{&physical.Program{Ending: &physical.Pour{Source: scan, Insert: insert}}, []string{"Gather: scan [0 1 2 3]", dealing}},
 		{gatherAnd(one, insert, &physical.InsertRuns{Insert: insert, Deal: deal}), []string{"Gather: one [0]", dealing}},
 		{gatherAnd(scan, one, &physical.Fold{Step: one}), []string{"Gather: scan [0 1 2 3]", "Combine in the gateway, or else: one [0]"}},
-		{&physical.Program{Stages: []physical.Stage{&physical.Reduce{Source: scan, Each: one}}, Ending: &physical.Return{Step: one}},
-			[]string{"Gather: scan [0 1 2 3]", "Gather: one [0]", "Run: one [0]"}},
 	} {
 		f := &fakeShards{answer: func(call) []string { return []string{"Result"} }}
 		j := &job{statement: &Statement{Plan: &plan.Plan{Statement: new(plan.Explain)}}}

@@ -6,6 +6,8 @@ import "github.com/sluicedb/sluice/internal/pgwire"
 type table struct {
 	columns []array
 	rows    int
+	// spilled, unless nil, has the rows in place of columns.
+	spilled *spilled
 }
 
 func (t *table) column(i int) *array {
@@ -22,9 +24,15 @@ func (t *table) add(row [][]byte) {
 	t.rows++
 }
 
-// divide returns each shard's rows, given each row's shard.
+// divide returns each shard's rows, given each row's shard unless they have spilled.
 func (t *table) divide(owners []int, shards int) []table {
 	shares := make([]table, shards)
+	if t.spilled != nil {
+		for shard := range shares {
+			shares[shard] = t.spilled.share(shard)
+		}
+		return shares
+	}
 	for i := range t.columns {
 		rest := t.columns[i].elements()
 		for _, shard := range owners {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -39,14 +40,19 @@ func (b *builder) newCut(p place) (*cut, error) {
 	if q.Open || q.Unsure || tree.IsSetOperation(q.Select) || q.Select.LockingClause != nil && tree.IsLimited(q.Select) {
 		return nil, errUnfit
 	}
-	q.Select.TargetList = nil
-	for _, o := range q.Outputs {
-		q.Select.TargetList = append(q.Select.TargetList, tree.Target(o.Name, o.Expr))
-	}
+	spellOutputs(q)
 	c := &cut{builder: b, place: p, q: q, in: input{name: b.newName()}, stopsEarly: stopsEarly(q)}
 	c.groupedByKey = slices.DeleteFunc(slices.Clone(q.Sources), func(table *scope.Source) bool { return !q.GroupsByKeyOf(table) })
 	c.walk(c.keepName)
 	return c, nil
+}
+
+// spellOutputs gives a query a select list with a name for each item, and no stars.
+func spellOutputs(q *scope.Query) {
+	q.Select.TargetList = nil
+	for _, o := range q.Outputs {
+		q.Select.TargetList = append(q.Select.TargetList, tree.Target(o.Name, o.Expr))
+	}
 }
 
 // keepName spells out the name of an item in a subquery's select list or in XML, which it would otherwise take from the input's column.
@@ -117,12 +123,22 @@ func (b *builder) shipColumns(p place) (fragment, error) {
 	if err != nil {
 		return fragment{}, err
 	}
+	// Rows can be repartitioned only by what the shards have computed.
+	var groups []*pg.Node
+	for _, g := range c.q.Groups {
+		if g != nil && b.caller.Method == Sized && !b.collated && b.traits(g).silent() && tree.Any(g, func(n *pg.Node) bool { return c.own(n) != nil }) {
+			groups = append(groups, tree.Detach(g))
+		}
+	}
 	c.walk(func(n *pg.Node) bool {
 		if column := c.own(n); column != nil {
 			c.moveColumn(n, column, false)
+		} else if slices.ContainsFunc(groups, func(g *pg.Node) bool { return p.bound.Same(n, g) }) {
+			c.move(n, false)
 		}
 		return true
 	})
+	defer b.guessFew(b.draft)
 	return c.finish()
 }
 
@@ -349,14 +365,20 @@ func (c *cut) finish() (fragment, error) {
 	if len(c.keys) > 1 && slices.ContainsFunc(columns, func(column Column) bool { return slices.Contains(unsortable, c.catalog.BaseType(column.Type)) }) {
 		return f, errUnfit
 	}
-	if keys := c.pieceKeys(final, columns); keys != nil {
-		return c.finishInPieces(f, final, keys, len(columns))
-	}
 	in, err := c.receive(c.in.name, f)
 	if err != nil {
 		return f, err
 	}
 	final.FromClause, final.GroupClause = []*pg.Node{in.table()}, append(final.GroupClause, c.dependents...)
+	if by := c.groupColumns(final, columns); len(by) > 0 && !c.hasClaim() {
+		c.mayRegroup(by)
+		if before := c.draft; c.caller.Large&(1<<in.step) != 0 {
+			if f, err := c.finishOnShards(final, physical.Shares{Step: in.step, By: by}); !isRefusal(err) {
+				return f, err
+			}
+			c.draft = before
+		}
+	}
 	return c.plan(tree.Node(final), false)
 }
 

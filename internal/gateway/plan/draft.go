@@ -28,10 +28,9 @@ func (d *draft) guessFew(since draft) {
 	}
 }
 
-// makeReduce joins the first two steps that were added since an earlier draft.
-func (d *draft) makeReduce(since draft, order []physical.SortKey) {
-	steps, at := d.steps[len(since.steps):], len(since.stages)
-	d.stages = slices.Replace(d.stages, at, at+2, physical.Stage(&physical.Reduce{Source: steps[0], Each: steps[1], Order: order}))
+// mayRegroup says by what the last step's rows could be repartitioned.
+func (d *draft) mayRegroup(by []physical.KeyColumn) {
+	d.stages[len(d.stages)-1].(*physical.Gather).Groups = by
 }
 
 // makeClaim gives c all steps so far, of which the last three are its own.
@@ -67,6 +66,8 @@ func (d *draft) end(f fragment, fold *physical.Fold) *physical.Program {
 		p.Values = insert.deal
 	}
 	switch {
+	case f.first != nil:
+		f.first.Step, p.Ending = last, f.first
 	case fold != nil:
 		fold.Step, p.Ending = last, fold
 	case insert.inPieces && last.Blind && streams(p.Stages[len(p.Stages)-1], d.steps[insert.deal.Step]):
@@ -82,6 +83,9 @@ func (d *draft) end(f fragment, fold *physical.Fold) *physical.Program {
 // streams reports whether a stage does nothing but run a step whose rows can be read while others run.
 func streams(stage physical.Stage, step *physical.Step) bool {
 	g, ok := stage.(*physical.Gather)
-	_, narrowed := step.Dispatch.(*physical.Narrow)
-	return ok && g.Step == step && (step.Dispatch == nil || narrowed)
+	switch step.Dispatch.(type) {
+	case nil, *physical.Narrow, *physical.Repartition:
+		return ok && g.Step == step
+	}
+	return false
 }

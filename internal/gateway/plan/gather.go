@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -53,6 +54,12 @@ func (in input) query(n int) *pg.SelectStmt {
 	return tree.Query(targets, in.table())
 }
 
+// unquoted are types whose text needs no quotes in an array.
+var unquoted = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID, pgtype.BoolOID,
+	pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.UUIDOID,
+}
+
 // receive makes a step of a fragment, and an input of its rows. Each column
 // travels as an array of text, and is cast back to the type that PostgreSQL described.
 func (b *builder) receive(name string, f fragment) (input, error) {
@@ -78,6 +85,7 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 	function := arrays.GetRangeFunction()
 	function.Functions, function.Alias.Colnames = nil, tree.Names(inputColumns(max(1, len(columns)))...)
 	rows := tree.Query(nil, arrays)
+	f.step.Elements = slices.Repeat([]string{"text"}, max(1, len(columns)))
 	for i := range max(1, len(columns)) {
 		unnest := tree.Expr("pg_catalog.unnest($1::text[])", b.param(physical.Arg{Source: physical.FromStep, Step: in.step, Index: i}))
 		function.Functions = append(function.Functions, pg.MakeListNode([]*pg.Node{unnest, {}}))
@@ -88,6 +96,9 @@ func (b *builder) receive(name string, f fragment) (input, error) {
 			return input{}, err
 		}
 		rows.TargetList = append(rows.TargetList, tree.Target("", value))
+		if domains[i] == nil && slices.Contains(unquoted, c.Type) {
+			f.step.Elements[i] = builtinTypes()[c.Type]
+		}
 	}
 	if b.collated && original != nil && tree.Any(original, func(n *pg.Node) bool { return b.isTemporary(n.GetRangeVar()) }) {
 		// Other shards lack the table. Its own columns have the default collation.
@@ -143,6 +154,30 @@ func (b *builder) withInputs(node *pg.Node) *pg.Node {
 	return node
 }
 
+// rescanned returns the steps whose rows a statement may read again for each row of something else. PostgreSQL makes a join of most EXISTS.
+func (b *builder) rescanned(bound *scope.Statement) (steps []int) {
+	for _, q := range bound.Queries {
+		if !q.Dependent || isSemiJoin(q) {
+			continue
+		}
+		tree.Each(q.Node(), func(v *pg.RangeVar) {
+			if v.Schemaname == scope.InputSchema {
+				steps = append(steps, b.named[v.Relname].step)
+			}
+		})
+	}
+	return steps
+}
+
+// isSemiJoin reports whether a subquery is a condition of its own, which asks only whether some row exists.
+func isSemiJoin(q *scope.Query) bool {
+	return q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && passesRowsOn(q) && q.Select.LimitOffset == nil &&
+		slices.ContainsFunc(q.Parent.Conditions, func(c scope.Condition) bool {
+			not := c.Expr.GetBoolExpr()
+			return c.Expr.GetSubLink() == q.Link || not.GetBoolop() == pg.BoolExprType_NOT_EXPR && not.Args[0].GetSubLink() == q.Link
+		})
+}
+
 // gather runs a statement in earlier steps.
 func (b *builder) gather(node *pg.Node) (input, error) {
 	f, err := b.plan(node, false)
@@ -152,27 +187,38 @@ func (b *builder) gather(node *pg.Node) (input, error) {
 	return b.receive(b.newName(), f)
 }
 
-// replaceQuery gives a subquery contents that need no distributed table. With once, they
-// are an input, and so the same on every shard. Otherwise they may do their last step in place.
-func (b *builder) replaceQuery(bound *scope.Statement, q *scope.Query, once bool) error {
-	steps := len(b.steps)
+// replaceQuery gives a subquery contents that need no distributed table. For several shards, they
+// are an input, and so the same on each. Otherwise they may do their last step in place.
+func (b *builder) replaceQuery(p place, q *scope.Query) (failure error) {
+	bound, before := p.bound, b.draft
 	if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && !tree.IsLimited(q.Select) {
 		q.Select.LimitCount, q.Select.LimitOption = tree.Int(1), pg.LimitOption_LIMIT_OPTION_COUNT
 		b.skipItems(q)
 	}
+	undo := b.narrowWithin(bound, q)
 	f, err := b.plan(q.Node(), false)
-	if err != nil {
+	if undo(); err != nil {
 		return err
 	}
 	contents := f.node.GetSelectStmt()
-	if once || f.scattered {
+	if p.scattered || f.scattered {
 		in, err := b.receive(b.newName(), f)
 		if err != nil {
 			return err
 		}
 		contents = in.query(len(in.columns))
+		if i := p.partition.KeyOutput(q); i >= 0 {
+			defer func() {
+				if failure == nil {
+					p.shares.add(in, i, q.Outputs[i].Inner[0].Type, p.partition.MovesResult(q))
+				}
+			}()
+		}
 	}
-	if err := b.checkEagerCalls(bound, q, steps); err != nil {
+	if len(q.Tables()) < len(bound.Tables) && !slices.Contains(q.Parent.Operands, q) {
+		b.guessFew(before)
+	}
+	if err := b.checkEagerCalls(bound, q, len(before.steps)); err != nil {
 		return err
 	}
 	// In a UNION or an INSERT a literal takes its type from outside, which a gathered column cannot.
@@ -206,8 +252,8 @@ func (b *builder) skipItems(q *scope.Query) {
 }
 
 // replaceTable puts in a table's place the rows and columns that the statement needs of it.
-func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) error {
-	name := table.Table.Relname
+func (b *builder) replaceTable(p place, table *scope.Source) error {
+	bound, name := p.bound, table.Table.Relname
 	if table.Locked {
 		return sqlerr.Unsupported("Name the one table to lock with FOR UPDATE OF, or join on the shard key.",
 			"cannot lock rows of %s, which are on other shards than the rows that they are joined with", name)
@@ -215,39 +261,102 @@ func (b *builder) replaceTable(bound *scope.Statement, table *scope.Source) erro
 	if table.System != nil {
 		return sqlerr.Unsupported("Join on the shard key.", "the system column %s of %s cannot be passed between shards", table.System[0], name)
 	}
-	rows := tree.Query(nil, tree.Clone(table.Node))
-	for _, field := range table.Fields {
-		if field.Column.Used && !table.Open {
-			rows.TargetList = append(rows.TargetList, tree.Target("", tree.Ref(table.Name, field.Name)))
-		}
-	}
-	if table.Open {
-		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
-	}
-	condition, guessed := b.narrow(bound, table)
-	rows.WhereClause = condition
+	defer b.guessFew(b.draft)
+	rows := b.rowsOf(bound, table)
+	b.dropRepeats(bound, table, rows)
+	rows.WhereClause = tree.And(rows.WhereClause, b.newNarrower(bound, table).match())
 	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain && table.Kind() != catalog.Reference}
 	f.step.Route = b.routeTo(bound, table)
-	inner, err := b.bind(f.node)
-	if err != nil {
+	if err := b.supplyMatches(f); err != nil {
 		return err
-	}
-	before := b.draft
-	for _, match := range inner.Root.Children {
-		if err := b.supplySubquery(place{bound: inner, scattered: f.scattered}, match); err != nil {
-			return err
-		}
-	}
-	if guessed {
-		b.guessFew(before)
 	}
 	in, err := b.receive(b.newName(), f)
 	if err != nil {
 		return err
 	}
-	contents := in.query(len(in.columns))
-	table.Node.Node, b.replaced = tree.Subquery(contents, table.Name).Node, append(b.replaced, table.Name)
+	for _, filter := range b.applied(bound, table) {
+		filter.Remove()
+	}
+	if key := p.partition.KeyOf(table); key != nil {
+		if i := slices.IndexFunc(in.columns, func(c Column) bool { return c.Name == table.NameOf(key) }); i >= 0 {
+			p.shares.add(in, i, key.Type, p.partition.Moves(table))
+		}
+	}
+	b.putInPlace(table, in)
 	return nil
+}
+
+func (b *builder) putInPlace(table *scope.Source, in input) {
+	table.Node.Node, b.replaced = tree.Subquery(in.query(len(in.columns)), table.Name).Node, append(b.replaced, table.Name)
+}
+
+// rowsOf returns a query for the columns that the statement needs of a table, in the rows that pass its filters.
+func (b *builder) rowsOf(bound *scope.Statement, table *scope.Source) *pg.SelectStmt {
+	rows := tree.Query(nil, tree.Clone(table.Node))
+	for _, field := range bound.Needed(table, b.applied(bound, table)) {
+		rows.TargetList = append(rows.TargetList, tree.Target("", tree.Ref(table.Name, field.Name)))
+	}
+	if table.Open {
+		rows.TargetList = []*pg.Node{tree.Target("", tree.Star(table.Name))}
+	}
+	rows.WhereClause = b.filter(bound, table)
+	return rows
+}
+
+// applied returns the filters that gathered rows need not pass again. Among few rows that would save nothing.
+func (b *builder) applied(bound *scope.Statement, table *scope.Source) []scope.Filter {
+	if b.caller.Method != Sized {
+		return nil
+	}
+	return b.filters(bound, table)
+}
+
+// dropRepeats has each shard give its distinct rows, if only their existence counts and that halves them.
+func (b *builder) dropRepeats(bound *scope.Statement, table *scope.Source, rows *pg.SelectStmt) {
+	// Equal values of other types can differ, as 1.0 and 1.00 do.
+	inexact := func(f scope.Field) bool {
+		return !isInteger(f.Column.Type.OID) && !slices.Contains([]uint32{pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.DateOID}, f.Column.Type.OID)
+	}
+	if b.caller.Method != Sized || !isSemiJoin(table.Query) || rows.TargetList == nil || table.Open || !b.traits(table.Query.Select).silent() ||
+		slices.ContainsFunc(bound.Needed(table, b.applied(bound, table)), inexact) {
+		return
+	}
+	all := b.estimate(table, rows)
+	if rows.DistinctClause = []*pg.Node{{}}; b.estimate(table, rows).Rows > all.Rows/2 {
+		rows.DistinctClause = nil
+	}
+}
+
+// supplyMatches supplies the subqueries in which a gathered table's rows look for partners.
+func (b *builder) supplyMatches(f fragment) error {
+	bound, err := b.bind(f.node)
+	if err != nil {
+		return err
+	}
+	p := place{bound: bound, scattered: f.scattered}
+	if f.scattered && b.caller.Method == Sized {
+		p.partition = bound.Root.Partition(bound.Root.Sources[0])
+	}
+	for _, match := range bound.Root.Children {
+		if err := b.supplySubquery(p, match); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropStars takes the star out of each EXISTS (SELECT * ...), unless that asks for more rights than the rest of the subquery.
+func (b *builder) dropStars(node *pg.Node) error {
+	bound, err := b.bind(node)
+	for _, q := range bound.Queries {
+		targets := q.Select.GetTargetList()
+		if q.Link.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK && passesRowsOn(q) && q.Select.SortClause == nil && len(targets) == 1 &&
+			targets[0].GetResTarget().Val.GetColumnRef() != nil && tree.IsStar(targets[0].GetResTarget().Val) &&
+			!slices.ContainsFunc(q.Sources, func(s *scope.Source) bool { return s.Relation == nil || s.Relation.ColumnGrants }) {
+			q.Select.TargetList = nil
+		}
+	}
+	return err
 }
 
 // routeTo returns the shards that hold the needed rows of some tables that are not plain.

@@ -91,7 +91,9 @@ func (a *analysis) implies(table *scope.Source, predicate string) bool {
 	}
 	var filters []*pg.Node
 	for _, filter := range a.bound.Filters(table) {
-		filters = append(filters, tree.Conjuncts(filter)...)
+		if filter.Direct() {
+			filters = append(filters, tree.Conjuncts(filter.Expr)...)
+		}
 	}
 	return !slices.ContainsFunc(tree.Conjuncts(tree.Expr(predicate)), func(term *pg.Node) bool {
 		resolved := tree.Any(term, func(n *pg.Node) bool { return n.GetAExpr() != nil || n.GetFuncCall() != nil || n.GetTypeCast() != nil })

@@ -20,11 +20,18 @@ type place struct {
 	partition scope.Partition
 	// part, if not nil, is the only part of the root query that runs here.
 	part *pg.SelectStmt
+	// last says that the query's rows go to the client, so that the gateway can merge and count them.
+	last bool
+	// shares is nil unless inputs are to be repartitioned.
+	shares *shares
 }
 
 func (b *builder) has(p place, table *scope.Source) bool {
 	if b.locksCopies(table) {
 		return table.Query == p.bound.Root // else its query must be planned by itself
+	}
+	if table == b.leading || p.partition.Moves(table) {
+		return table == b.leading
 	}
 	switch table.Kind() {
 	case catalog.Reference:
@@ -53,7 +60,7 @@ func (b *builder) supplyPlace(p place, q *scope.Query) error {
 		if q != p.bound.Root || p.part == nil {
 			groupByUsedColumns(p.bound, table)
 		}
-		if err := b.replaceTable(p.bound, table); err != nil {
+		if err := b.replaceTable(p, table); err != nil {
 			return err
 		}
 	}
@@ -66,10 +73,11 @@ func (b *builder) supplySubquery(p place, q *scope.Query) error {
 		return b.supplyPlace(p, q)
 	}
 	tables := q.Tables()
-	if q.Dependent || q.Locked || isValuesOfInsert(q) || slices.ContainsFunc(tables, p.partition.Covers) {
+	staysHere := slices.ContainsFunc(tables, p.partition.Covers) || p.partition.MovesPart(q) || slices.Contains(tables, b.leading)
+	if q.Dependent || q.Locked || isValuesOfInsert(q) || staysHere {
 		return b.supplyPlace(p, q)
 	}
-	differs := p.scattered && b.mayDiffer(q)
+	differs := p.scattered && b.mayDiffer(q) || p.partition.MovesResult(q)
 	if !differs && !slices.ContainsFunc(tables, func(t *scope.Source) bool { return !b.has(p, t) }) {
 		return nil
 	}
@@ -77,10 +85,10 @@ func (b *builder) supplySubquery(p place, q *scope.Query) error {
 		return err
 	}
 	if differs {
-		return b.replaceQuery(p.bound, q, true)
+		return b.replaceQuery(p, q)
 	}
 	before := b.draft
-	if err := b.replaceQuery(p.bound, q, p.scattered); !isRefusal(err) || slices.ContainsFunc(q.Sources, b.locksCopies) {
+	if err := b.replaceQuery(p, q); !isRefusal(err) || slices.ContainsFunc(q.Sources, b.locksCopies) {
 		return err
 	}
 	// Its result cannot travel, but its tables may.
@@ -128,9 +136,12 @@ func groupByUsedColumns(bound *scope.Statement, table *scope.Source) {
 	})
 }
 
-// choosePartition picks the partition that leaves the fewest rows to gather, going by
-// pins and filters alone. It reports false if it is better to gather everything.
+// choosePartition picks the partition that leaves the fewest rows to gather, going by estimates or
+// else by pins and filters. It reports false if it is better to gather everything.
 func (b *builder) choosePartition(bound *scope.Statement, choices []scope.Partition) (best scope.Partition, ok bool) {
+	if b.caller.Method == Sized && !slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool { return t.Locked || t.Relation == nil }) {
+		return b.cheapestPartition(bound, choices)
+	}
 	pins := b.pins(bound)
 	bestScore := 0
 	for _, p := range choices {
@@ -145,7 +156,7 @@ func (b *builder) choosePartition(bound *scope.Statement, choices []scope.Partit
 				weight = 2
 			} else if table.Kind() == catalog.Plain {
 				weight = -10
-			} else if bound.Filters(table) != nil {
+			} else if b.filters(bound, table) != nil {
 				weight = 60
 			}
 			if table.Locked {
@@ -172,9 +183,20 @@ func (b *builder) keysCalls(bound *scope.Statement, p scope.Partition) bool {
 
 // scatter finishes a fragment that runs on the shards of a partition's drivers.
 func (b *builder) scatter(p place, node *pg.Node) (fragment, error) {
-	route := b.routeTo(p.bound, p.partition.Drivers...)
+	step := physical.Step{Route: b.routeTo(p.bound, p.partition.Drivers...)}
+	if p.partition.Moved != nil {
+		step.Route = physical.Route{All: true}
+	}
+	if p.shares == nil && b.caller.Method == Sized {
+		p.shares = new(shares)
+	}
 	if err := b.supplyPlace(p, p.bound.Root); err != nil {
 		return fragment{}, err
+	}
+	if p.shares != nil && p.shares.moved != len(p.partition.Moved) {
+		return fragment{}, errUnfit
+	} else if p.shares != nil && p.shares.inputs != nil {
+		step.Dispatch = &physical.Repartition{Inputs: p.shares.inputs}
 	}
 	unsteady := tree.Any(node, func(n *pg.Node) bool {
 		function := n.GetRangeFunction()
@@ -183,5 +205,5 @@ func (b *builder) scatter(p place, node *pg.Node) (fragment, error) {
 	if unsteady || b.traits(node).shardZero {
 		return fragment{}, errOnlyShardZero
 	}
-	return fragment{node: node, scattered: true, step: physical.Step{Route: route}}, nil
+	return fragment{node: node, scattered: true, step: step}, nil
 }

@@ -84,22 +84,35 @@ func (b *builder) planSelect(node *pg.Node, last bool) (fragment, error) {
 
 // planRows tries the strategies in order of how much work they leave on the shards.
 func (b *builder) planRows(node *pg.Node, last bool) (fragment, error) {
+	if b.caller.Method == Sized {
+		var err error
+		if node, err = b.decorrelate(node); err != nil {
+			return fragment{}, err
+		}
+	}
+	if from := node.GetSelectStmt().FromClause; len(from) == 1 && from[0].GetRangeSubselect().GetSubquery().GetSelectStmt().GetGroupClause() != nil {
+		before := b.draft
+		if f, err := b.try(node, b.besideSubquery); !isRefusal(err) {
+			return f, err
+		}
+		b.draft = before
+	}
 	return b.try(node,
-		b.partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }),
+		b.partitioned(b.pushDown, last),
 		func(bound *scope.Statement) (fragment, error) { return b.pushDownUnion(bound, last) },
-		b.filtersFirst(b.partitioned(b.splitAggregates)),
-		b.partitioned(b.shipColumns),
+		b.filtersFirst(b.partitioned(b.splitAggregates, last)),
+		b.partitioned(b.shipColumns, last),
 		b.onOneBackend)
 }
 
 // partitioned makes a strategy of something that runs on the shards of a query's best partition.
-func (b *builder) partitioned(s func(place) (fragment, error)) strategy {
+func (b *builder) partitioned(s func(place) (fragment, error), last bool) strategy {
 	return func(bound *scope.Statement) (fragment, error) {
-		p, ok := b.choosePartition(bound, bound.Root.Partitions())
+		p, ok := b.choosePartition(bound, b.partitionsOf(bound))
 		if !ok {
 			return fragment{}, errUnfit
 		}
-		return s(place{bound: bound, scattered: true, partition: p})
+		return s(place{bound: bound, scattered: true, last: last, partition: p})
 	}
 }
 
@@ -109,8 +122,8 @@ func (b *builder) onOneBackend(bound *scope.Statement) (fragment, error) {
 }
 
 // pushDown runs the whole query on each shard. What remains is at most DISTINCT, ORDER BY and LIMIT.
-func (b *builder) pushDown(p place, last bool) (fragment, error) {
-	q, s := p.bound.Root, p.bound.Root.Select
+func (b *builder) pushDown(p place) (fragment, error) {
+	q, s, last := p.bound.Root, p.bound.Root.Select, p.last
 	if !q.SeparatesGroups(p.partition.HoldsKey) {
 		return fragment{}, errUnfit
 	}
@@ -233,18 +246,16 @@ func index(column, visible int) int {
 	return column
 }
 
-// widenLimit makes each shard return every row that could be among the client's.
-// Counted says that the gateway can read LIMIT and OFFSET itself.
-func (t *tail) widenLimit() (limit, offset *physical.Value, counted bool) {
-	s := t.bound.Root.Select
+// rowCounts returns a query's LIMIT and OFFSET. Counted says that the gateway can read them itself.
+func (b *builder) rowCounts(s *pg.SelectStmt) (limit, offset *physical.Value, counted bool) {
 	counted = true
 	read := func(n *pg.Node) *physical.Value {
 		if n == nil {
 			return nil
 		}
-		v, ok := t.value(n)
+		v, ok := b.value(n)
 		if v.Param > 0 && ok {
-			ok = v.Param <= len(t.caller.ParamTypes) && isInteger(t.caller.ParamTypes[v.Param-1]) && (v.Cast == 0 || isInteger(v.Cast))
+			ok = v.Param <= len(b.caller.ParamTypes) && isInteger(b.caller.ParamTypes[v.Param-1]) && (v.Cast == 0 || isInteger(v.Cast))
 		} else {
 			ok = ok && (v.Null || isInteger(v.Type))
 		}
@@ -252,6 +263,13 @@ func (t *tail) widenLimit() (limit, offset *physical.Value, counted bool) {
 		return &v
 	}
 	limit, offset = read(s.LimitCount), read(s.LimitOffset)
+	return limit, offset, counted
+}
+
+// widenLimit makes each shard return every row that could be among the client's. It returns what rowCounts did before.
+func (t *tail) widenLimit() (limit, offset *physical.Value, counted bool) {
+	s := t.bound.Root.Select
+	limit, offset, counted = t.rowCounts(s)
 	switch {
 	case limit == nil || !counted:
 		s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT

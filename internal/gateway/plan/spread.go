@@ -48,6 +48,9 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 	if q.spread.source.catalog == nil {
 		return q.AsWhole(), nil
 	}
+	if caller.Method == Sized {
+		return q.spread.source.program(ctx, d, caller)
+	}
 	var known []keptProgram
 	if p := q.spread.programs.Load(); p != nil {
 		known = *p
@@ -55,7 +58,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 	for _, p := range known {
 		if slices.Equal(p.caller.ParamTypes, caller.ParamTypes) && p.caller.ReadsCommitted == caller.ReadsCommitted &&
 			p.caller.Restricted == caller.Restricted && p.caller.Method == caller.Method && p.caller.NumbersFirst == caller.NumbersFirst &&
-			p.caller.SpellsDates == caller.SpellsDates {
+			p.caller.SpellsDates == caller.SpellsDates && p.caller.Large == caller.Large {
 			return p.program, nil
 		}
 	}
@@ -81,6 +84,13 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 		b = begin()
 		program, err = b.build(s, earlier)
 	}
+	if b.failure != nil {
+		return nil, b.failure
+	}
+	if isRefusal(err) && caller.Method != plain && (caller.Method == Sized || b.reachedFar) {
+		caller.Method = plain
+		return s.program(ctx, d, caller)
+	}
 	if isRefusal(err) && b.rights != nil {
 		// Describing a step already needs the right to the schemas that it names.
 		caller.Restricted = true
@@ -91,7 +101,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 	if err != nil {
 		return nil, err
 	}
-	program.Check, program.Rights = b.check, b.rights
+	program.Check, program.Rights, program.Restricted = b.check, b.rights, b.caller.Restricted
 	return program, nil
 }
 
@@ -114,8 +124,12 @@ type builder struct {
 	readsAsOwner bool
 	// replaced has the names of the tables in whose place some attempt has put a subquery.
 	replaced []string
-	// inPieces says that a step for pieces is being planned.
-	inPieces bool
+	// leading, unless nil, is the table of which only the first rows have been gathered.
+	leading *scope.Source
+	// reachedFar says that some attempt has used what the plain Method would not.
+	reachedFar bool
+	// failure is why an estimate could not be had.
+	failure error
 	// passesOIDs says that some input has a column of type oid.
 	passesOIDs bool
 	// inputs has the query that each name in scope.InputSchema stands for.
@@ -144,9 +158,10 @@ type fragment struct {
 	// gathered has its columns, if they go to later steps.
 	gathered []Column
 	step     physical.Step
-	// output and insert count only if it becomes the last step.
+	// output, insert and first count only if it becomes the last step.
 	output physical.Output
 	insert dealtInsert
+	first  *physical.FirstRows
 }
 
 // onCopies reports whether every shard runs f on its own copy.
@@ -265,6 +280,13 @@ func (b *builder) planWhole() (fragment, error) {
 	if locked, _ := b.unnamedLock(); locked != nil && b.locksAlike() {
 		return b.lockEverywhere()
 	}
+	if before := b.draft; b.wantsFirstRows() {
+		if f, err := b.try(b.node, b.onFirstRows); !isRefusal(err) {
+			b.reachedFar = true
+			return f, err
+		}
+		b.draft = before
+	}
 	return b.plan(b.node, true)
 }
 
@@ -324,6 +346,11 @@ func (b *builder) plan(node *pg.Node, last bool) (fragment, error) {
 	if err := b.emptyUnused(node); err != nil {
 		return fragment{}, err
 	}
+	if b.caller.Method == Sized {
+		if err := b.dropStars(node); err != nil {
+			return fragment{}, err
+		}
+	}
 	if err := b.dissolveWith(node); err != nil {
 		return fragment{}, err
 	}
@@ -357,6 +384,7 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		return nil, err
 	}
 	b.exempt(step, bound, f.byLocks)
+	step.Rescans = b.rescanned(bound)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)

@@ -38,5 +38,5 @@ func (b *builder) pushDownUnion(bound *scope.Statement, last bool) (fragment, er
 	distinct.LimitCount, s.LimitCount = s.LimitCount, nil
 	distinct.LimitOffset, s.LimitOffset = s.LimitOffset, nil
 	distinct.LimitOption, s.LimitOption = s.LimitOption, pg.LimitOption_LIMIT_OPTION_DEFAULT
-	return b.try(tree.Node(distinct), b.partitioned(func(p place) (fragment, error) { return b.pushDown(p, last) }))
+	return b.try(tree.Node(distinct), b.partitioned(b.pushDown, last))
 }

@@ -160,7 +160,7 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 				"across shards, a statement cannot change or lock %s while its WITH clause writes %s", other.Relation.Name, written.Name)
 		}
 		groupByUsedColumns(bound, other)
-		if err := b.replaceTable(bound, other); err != nil {
+		if err := b.replaceTable(place{bound: bound}, other); err != nil {
 			return err
 		}
 	}

@@ -146,7 +146,7 @@ func (s *session) adopt() {
 	s.followRoles(cat)
 	v := s.settings.Current
 	s.env.Catalog, s.env.Settings, s.env.Patience = cat, v.Backend, max(v.RetryTimeout, time.Second)
-	s.env.LockTimeout = v.LockTimeout
+	s.env.LockTimeout, s.env.GatherMemory = v.LockTimeout, int64(v.GatherMemory)
 	s.out.SetLimit(int64(v.ResultBuffer))
 
 	role, text := s.user, catalog.DefaultSearchPath

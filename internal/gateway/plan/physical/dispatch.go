@@ -2,12 +2,13 @@ package physical
 
 import "github.com/sluicedb/sluice/internal/shardkey"
 
-// Dispatch says what each shard gets of a Step. It is a *Narrow, a *Deal or a *Copies.
+// Dispatch says what each shard gets of a Step. It is a *Narrow, a *Repartition, a *Deal or a *Copies.
 type Dispatch interface{ dispatch() }
 
-func (*Narrow) dispatch() {}
-func (*Deal) dispatch()   {}
-func (*Copies) dispatch() {}
+func (*Narrow) dispatch()      {}
+func (*Repartition) dispatch() {}
+func (*Deal) dispatch()        {}
+func (*Copies) dispatch()      {}
 
 // Narrow spares shards work that would find no rows.
 type Narrow struct {
@@ -27,6 +28,21 @@ type Within struct {
 type GatheredKeys struct {
 	Step, Column int
 	Type         shardkey.Type
+}
+
+// Repartition runs a step on the shards of its Route, and gives each only its share of some earlier steps' rows.
+type Repartition struct{ Inputs []Shares }
+
+// Shares divides a step's rows by the sum of some columns' hashes. With one column, that is how shard keys are placed.
+type Shares struct {
+	Step int
+	By   []KeyColumn
+}
+
+// KeyColumn is a column of a step's rows that can be hashed.
+type KeyColumn struct {
+	Column int
+	Type   shardkey.Type
 }
 
 // Deal sends each row of an earlier step to the shard of its key: there, the Args from

@@ -1,9 +1,10 @@
 package physical
 
-// Ending is a *Return, a *Fold, a *Pour or an *InsertRuns.
+// Ending is a *Return, a *FirstRows, a *Fold, a *Pour or an *InsertRuns.
 type Ending interface{ ending() }
 
 func (*Return) ending()     {}
+func (*FirstRows) ending()  {}
 func (*Fold) ending()       {}
 func (*Pour) ending()       {}
 func (*InsertRuns) ending() {}
@@ -12,6 +13,15 @@ func (*InsertRuns) ending() {}
 type Return struct {
 	Step *Step
 	Output
+}
+
+// FirstRows is a query with a LIMIT, for which the stages gather only the first Candidates rows of one table. Its
+// result is the client's if that has Limit rows, or the table had no more. Otherwise they run again for more.
+type FirstRows struct {
+	Step *Step
+	// Leading is the step that gives those rows.
+	Leading       int
+	Limit, Offset *Value
 }
 
 // Pour is an INSERT ... SELECT whose rows need not fit in memory: Insert deals out

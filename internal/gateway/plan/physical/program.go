@@ -22,6 +22,8 @@ type Program struct {
 	CheckOnce string
 	// Rights are what the steps need beyond that. A caller who lacks any must ask for the Restricted Program.
 	Rights []Right
+	// Restricted says that this is that one.
+	Restricted bool `json:"-"`
 }
 
 // Personal reports whether the Program depends on the caller's rights, and so must be asked for at each run.

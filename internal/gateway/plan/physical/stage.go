@@ -1,10 +1,9 @@
 package physical
 
-// Stage is a *Gather, a *Reduce or a *Claim. Its steps' rows are kept in text format, up to the gather limit.
+// Stage is a *Gather or a *Claim. Its steps' rows are kept in text format.
 type Stage interface{ stage() }
 
 func (*Gather) stage() {}
-func (*Reduce) stage() {}
 func (*Claim) stage()  {}
 
 // Gather runs a step to its end.
@@ -12,13 +11,8 @@ type Gather struct {
 	Step *Step
 	// Guess says that the Program is a good one only if the step gives few rows.
 	Guess bool
-}
-
-// Reduce runs Each once for every piece of the rows of Source, which may be too many to keep.
-type Reduce struct {
-	Source, Each *Step
-	// Order is by the last column of Source. Equal values of it must be in one piece.
-	Order []SortKey
+	// Groups, if set, says that another Program can go on from here, and repartition many rows by these columns.
+	Groups []KeyColumn
 }
 
 // Claim locks the rows of a query with LIMIT or ORDER BY, and no others. It is a Program's first stage.

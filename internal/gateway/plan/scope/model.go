@@ -181,6 +181,8 @@ type Column struct {
 	Type shardkey.Type
 	Used bool
 
+	// inRow says that it may be used without being named.
+	inRow  bool
 	output *Output
 }
 

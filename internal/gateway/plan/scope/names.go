@@ -222,7 +222,7 @@ func (s *Source) column(name string) *Column {
 
 func (s *Source) useAll() {
 	for _, field := range s.Fields {
-		field.Column.Used = true
+		field.Column.Used, field.Column.inRow = true, true
 	}
 	if s.join != nil {
 		s.left.useAll()

@@ -18,7 +18,9 @@ import (
 // rows. Those are colocated: each shard has what it needs of them for its own parts.
 type Partition struct {
 	Drivers []*Source
-	pinned  Pins
+	// Moved has the key of each further driver, whose rows must first be sent to the shards of those keys.
+	Moved  []*Column
+	pinned Pins
 }
 
 // Partition returns the partition of q by tables that the caller knows to drive it.
@@ -27,14 +29,14 @@ func (q *Query) Partition(drivers ...*Source) Partition {
 	for _, d := range drivers {
 		pins[d.Key()] = nil
 	}
-	return Partition{drivers, q.statement.follow(pins, q)}
+	return Partition{Drivers: drivers, pinned: q.statement.follow(pins, q)}
 }
 
 // PartitionOfInput returns the partition of a query that reads one input, if the caller cuts that by a column.
 func (q *Query) PartitionOfInput(column int) Partition {
 	c := q.Sources[0].Fields[column].Column
 	c.Type = shardkey.Type{OID: pgtype.Int8OID, Modifier: -1} // it is cut by a hash
-	return Partition{pinned: Pins{c: nil}}
+	return Partition{Moved: []*Column{c}, pinned: Pins{c: nil}}
 }
 
 // Covers reports whether a table is a driver or is colocated with them.

@@ -25,6 +25,7 @@ var own = map[string]rule{
 	"idle_session_timeout":                {"0", milliseconds.upTo(math.MaxInt32)},
 	"sluice.retry_timeout":                {"10s", milliseconds.upTo(3600_000)},
 	"sluice.result_buffer":                {"256kB", byteSizes.upTo(64 << 20)},
+	"sluice.gather_memory":                {"1MB", byteSizes.upTo(16 << 20)},
 	"default_transaction_isolation":       {"repeatable read", Isolation},
 	"default_transaction_read_only":       {"off", Boolean},
 	"default_transaction_deferrable":      {"off", Boolean},

@@ -42,7 +42,7 @@ type Values struct {
 	LockTimeout          time.Duration
 	// A timeout of zero is none, except that a RetryTimeout of zero forbids silent retries.
 	StatementTimeout, TransactionTimeout, IdleInTransactionTimeout, IdleTimeout, RetryTimeout time.Duration
-	ResultBuffer                                                                              int
+	ResultBuffer, GatherMemory                                                                int
 }
 
 // Defaults has nothing set.
@@ -79,6 +79,8 @@ func build(entries []entry) *Values {
 	v.RetryTimeout = duration("sluice.retry_timeout")
 	size, _ := byteSizes.parse(text("sluice.result_buffer"))
 	v.ResultBuffer = int(size)
+	size, _ = byteSizes.parse(text("sluice.gather_memory"))
+	v.GatherMemory = int(size)
 	return v
 }
 
