@@ -90,6 +90,8 @@ type Backend struct {
 	// These belong to the pool.
 	epoch     uint64
 	idleSince time.Time
+	// loans counts up to seasoned.
+	loans int
 }
 
 // Connect logs in as role. Settings given here outrank the role's own defaults and survive RESET ALL.
@@ -110,7 +112,7 @@ func (s *Server) Connect(ctx context.Context, role string, settings map[string]s
 	}
 	maps.Copy(startup.Parameters, settings)
 	if b.out, err = startup.Encode(nil); err == nil {
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		defer context.AfterFunc(ctx, b.Disconnect)()
 		b.Send()
 		_, err = b.Await()
 	}
@@ -134,6 +136,9 @@ func (b *Backend) Close() {
 		b.importFile = nil
 	}
 }
+
+// Disconnect makes the backend's user fail. Any goroutine may call it.
+func (b *Backend) Disconnect() { _ = b.conn.Close() }
 
 // PID returns the backend's process id.
 func (b *Backend) PID() int { return b.pid }

@@ -37,16 +37,18 @@ var backendsStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_b
 // mayConnect reports whether t has waited long enough for a new backend.
 func (p *Pool) mayConnect(t *Ticket) bool {
 	now := time.Now()
+	// Idle backends that suit nobody are common, as after a migration. They must not lift the rest for everyone.
+	unmatched := len(p.idle) > 0 && !t.outbid
 	switch {
 	case p.open == p.size:
 		return now.Sub(t.since) > replaceDelay || now.Sub(p.idle[0].idleSince) > replaceDelay
-	case p.open < eagerBackends || len(p.idle) > 0: // an idle one does not suit
+	case p.open < eagerBackends || unmatched && p.busy < eagerBackends:
 		return true
 	case now.Sub(t.since) < growthDelay:
 		return false
 	}
 	rested := now.After(p.restUntil) || cores.Latest().Spare > roomy
-	return p.connecting == 0 && rested || now.Sub(p.lastPut) > stuckAfter
+	return unmatched || p.connecting == 0 && rested || now.Sub(p.lastPut) > stuckAfter
 }
 
 // grow connects for the demands that have waited long enough.
@@ -71,7 +73,6 @@ func (p *Pool) grow() {
 }
 
 // growAhead follows each loan. It keeps some backends in hand, so that a burst does not have to wait for them.
-// A new one is the next to be lent, and so reads its catalogs and makes its plans while there is time.
 func (p *Pool) growAhead(profile *Profile) {
 	short := p.busy >= eagerBackends && len(p.idle) < p.busy/reserveShare
 	if short && p.open < p.size && p.connecting == 0 && cores.Latest().Spare > tight && time.Now().After(p.restUntil) {

@@ -11,6 +11,10 @@ const maxOvertaken = 64
 // maxMisled bounds Pool.misled, in which a session that has ended leaves its entry.
 const maxMisled = 4096
 
+// seasoned is after how many loans a backend has made most of its plans, and mapped most of the shared memory
+// that it will use. A stall leaves dozens that have not. They are lent only when the others are busy.
+const seasoned = 1000
+
 // fit ranks a backend for a demand, by how little it has to change.
 type fit int
 
@@ -49,10 +53,11 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		}
 		if b.history.outdated(d.Schema) {
 			p.closeIdle(i)
-		} else if f := b.fit(d); f > bestFit {
+		} else if f := b.fit(d); f > bestFit || f == bestFit && f != unfit && b.loans > best.loans {
 			best, bestFit = b, f
 		}
-		if bestFit == own || bestFit == sameSettings && (private == 0 || d.Session == 0) {
+		mayFindOwn := private > 0 && d.Session != 0
+		if bestFit == own || bestFit == sameSettings && best.loans == seasoned && !mayFindOwn {
 			break
 		}
 	}
@@ -60,6 +65,7 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		p.removeIdle(slices.Index(p.idle, best))
 		delete(p.misled, d.Session)
 		p.busy++
+		best.loans = min(best.loans+1, seasoned)
 		p.growAhead(d.Profile)
 	}
 	return best
@@ -93,6 +99,9 @@ func (p *Pool) offer(b *Backend) {
 	} else {
 		b.idleSince = time.Now()
 		p.idle = append(p.idle, b)
+		for _, t := range p.waiting[:min(len(p.waiting), 2*maxConnecting)] { // those that grow may look at
+			t.outbid = t.outbid || b.fit(t.Demand) != unfit
+		}
 		if b.history.private {
 			p.private++
 		}

@@ -57,6 +57,7 @@ type Ticket struct {
 	granted func(*Backend, error)
 	since   time.Time
 	covered bool // a connection is being made for it
+	outbid  bool // a backend that suits it has come free, so another may
 	backend *Backend
 	err     error
 }
