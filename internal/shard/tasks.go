@@ -304,6 +304,6 @@ func (n *node) prepareForRejoins(ctx context.Context, term uint64) {
 	}
 	// Before 16, pg_rewind takes a member's timeline from its last checkpoint, and so fails on one that has had none since the promotion.
 	if n.size > 1 && n.postgres.Install.Version < 16 {
-		_ = n.postgres.Checkpoint(ctx)
+		_ = n.postgres.CheckpointWhenCalm(ctx)
 	}
 }

@@ -20,5 +20,8 @@ func (l *walLoad) note(at wal.LSN) (busy bool) {
 	return l.pulses >= busyPulses
 }
 
+// Position returns how far the WAL has been read.
+func (t *Tracker) Position() wal.LSN { return wal.LSN(t.passed.Load()) }
+
 // IsBusy reports whether searches for damage should give way to clients. They need not hurry while each read is judged.
 func (t *Tracker) IsBusy() bool { return t.options.Guarded && t.busy.Load() }

@@ -198,6 +198,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	go s.search.run(p)
 	go s.keepWrittenMark(p.lifetime(), p)
 	go p.hurryShutdown()
+	go s.writeBack(p.lifetime(), p)
 	return p, nil
 }
 

@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/wal"
+)
+
+// Linux keeps what a bulk write appends in memory for half a minute, and then writes gigabytes at once, while each
+// commit's flush waits behind them. So a member has its files' new parts written as they come. See journal/background-work.md.
+const (
+	// The files are looked at after each writebackStep of WAL, and one is written once it has grown by leastGrowth.
+	writebackStep, leastGrowth = 16 << 20, 4 << 20
+	// writebackShare stretches the time between two looks where there are very many files.
+	writebackShare = 10
+	// A checkpoint may be hurried at any time if there is less WAL than lightCheckpoint since the last.
+	lightCheckpoint = 64 << 20
+)
+
+// writeBack runs until ctx ends.
+func (s *Server) writeBack(ctx context.Context, p *process) {
+	var looked wal.LSN
+	var written map[string]int64
+	for ctx.Err() == nil {
+		if at := p.tracker.Position(); at >= looked+writebackStep {
+			began := time.Now()
+			looked, written = at, s.writeGrowth(written)
+			alarm.Sleep(ctx, writebackShare*time.Since(began))
+		}
+		select {
+		case <-alarm.Pulse():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// writeGrowth takes and returns the length up to which each file has been written.
+func (s *Server) writeGrowth(before map[string]int64) map[string]int64 {
+	written := map[string]int64{}
+	err := s.data().EachRelationFile(func(relation, part string) error {
+		name := path.Join(dataDir, relation+part)
+		info, err := s.root.Stat(name)
+		if err == nil && info.Size() >= leastGrowth {
+			if written[name] = min(before[name], info.Size()); info.Size() >= written[name]+leastGrowth {
+				err, written[name] = s.beginWriting(name, written[name]), info.Size()
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		slog.Debug("cannot have new pages written", "error", err)
+	}
+	return written
+}
+
+// beginWriting must not wait for the result, which would take a disk's error away from PostgreSQL's next sync.
+func (s *Server) beginWriting(name string, from int64) error {
+	file, err := s.root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.SyncFileRange(int(file.Fd()), from, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// CheckpointWhenCalm is Checkpoint, but lets a large one keep to its own pace for as long as the member is busy.
+func (s *Server) CheckpointWhenCalm(ctx context.Context) error {
+	const calmAfter = 5 * time.Second // a failover's own pause is none
+	tracker := s.latest.Load().tracker
+	began, err := s.data().Redo()
+	if err != nil {
+		return err
+	}
+	for heavy := tracker.Position() > began+lightCheckpoint; heavy && alarm.Sleep(ctx, calmAfter); heavy = s.IsBusy() {
+		if redo, err := s.data().Redo(); redo != began {
+			return err
+		}
+	}
+	return s.Checkpoint(ctx)
+}
