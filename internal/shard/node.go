@@ -32,6 +32,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/socket"
 )
 
 const (
@@ -128,6 +129,7 @@ func run(ctx context.Context, config Config, newService func(*node) service) err
 	if err != nil {
 		return err
 	}
+	listener = socket.ClosedFirst(listener.(*net.TCPListener))
 	defer listener.Close()
 
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))

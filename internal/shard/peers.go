@@ -3,9 +3,12 @@ package shard
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
@@ -59,7 +62,35 @@ func (p *peerLink) Receive(_ link.Kind, payload []byte) {
 
 func (p *peerLink) Closed(error) {
 	if p.stream != nil && p.from >= 0 && p.node.peers[p.from].CompareAndSwap(p.stream, nil) {
-		p.node.handle(election.Unreachable{Index: p.from})
+		p.node.lose(p.from)
+	}
+}
+
+// lose follows the end of the link to the member at index.
+func (n *node) lose(index int) {
+	n.handle(election.Unreachable{Index: index})
+	go n.noteIfGone(index)
+}
+
+func (n *node) noteIfGone(index int) {
+	if peer := n.peer(index); n.isRefusedAt(peer.Addr) {
+		n.handle(election.Gone{Index: index, Incarnation: peer.Incarnation})
+	}
+}
+
+// isRefusedAt tries for as long as a lease lasts, since a process that dies closes its sockets one by one.
+func (n *node) isRefusedAt(addr string) bool {
+	ctx, cancel := context.WithTimeout(n.ctx, election.LeaseTime)
+	defer cancel()
+	for pause := time.Millisecond; ; pause *= 2 {
+		conn, err := link.Dial(ctx, addr, n.Secret)
+		if err == nil {
+			conn.Close()
+			return false
+		}
+		if refused := errors.Is(err, syscall.ECONNREFUSED); refused || !alarm.Sleep(ctx, pause) {
+			return refused
+		}
 	}
 }
 
@@ -84,7 +115,7 @@ func (n *node) holdLink(index int, addr string) {
 		return
 	}
 	n.peers[index].Store(stream)
-	defer n.handle(election.Unreachable{Index: index})
+	defer n.lose(index)
 	// The peer learns of the stream only from a message, and a content standby has none for the other.
 	n.handle(election.Connected{Index: index})
 	for {

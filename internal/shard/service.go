@@ -2,12 +2,14 @@ package shard
 
 import (
 	"context"
+	"net"
 	"sync"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/sequence"
+	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/split"
 )
 
@@ -19,29 +21,35 @@ type service interface {
 	Hush() (resume func())
 	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client
+	Spares() *warmup.Spares
 }
 
 type primaryService struct {
 	*primary.Service
 	oracle     *oracle.Client
 	sequences  *sequence.Service
+	spares     *warmup.Spares
 	keepsFiles func() bool
 }
 
 func newPrimary(n *node) service {
 	ticks := oracle.NewClient(n.Meta, n.dialer).FollowMoves(n.topology.Metas)
 	sequences := &sequence.Service{Shard: n.Shard, Topology: n.topology, Dialer: n.dialer}
-	return primaryService{oracle: ticks, sequences: sequences, keepsFiles: func() bool { return n.postgres.KeepsFiles() }, Service: primary.New(primary.Config{
+	spares := primary.NewSpares(func(ctx context.Context) (net.Conn, error) { return n.postgres.Dial(ctx) })
+	return primaryService{oracle: ticks, sequences: sequences, spares: spares, keepsFiles: func() bool { return n.postgres.KeepsFiles() }, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Secret: n.Secret,
-		Retention: n.Retention, MaxBackends: n.MaxBackends,
+		Retention: n.Retention, MaxBackends: n.MaxBackends, Spares: spares,
 	})}
 }
 
 func (s primaryService) Oracle() *oracle.Client { return s.oracle }
 
+func (s primaryService) Spares() *warmup.Spares { return s.spares }
+
 func (s primaryService) Register(mux *link.Mux) {
 	s.Service.Register(mux)
 	s.sequences.Register(mux)
+	link.HandleCall(mux, methodWorkload, s.Workload)
 }
 
 // Serve runs the oracle's client only during a term, so that standbys cost the oracle nothing.

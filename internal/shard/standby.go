@@ -36,6 +36,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 	defer asking.Wait()
 	defer cancel()
 	asking.Go(func() { n.watchLag(ctx, task.Leader, slot) })
+	asking.Go(func() { n.keepSpares(ctx, task.Leader) })
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
@@ -57,12 +58,17 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 
 // askLeader asks until it has an answer. If the leader is gone, the election ends ctx.
 func (n *node) askLeader(ctx context.Context, leader election.ID, method string, question, answer any) error {
-	for n.dialer.Call(ctx, n.peer(leader.Index).Addr, method, question, answer) != nil {
+	for first := true; ; first = false {
+		if n.dialer.Call(ctx, n.peer(leader.Index).Addr, method, question, answer) == nil {
+			return nil
+		}
+		if first && ctx.Err() == nil { // this link is the first to break
+			go n.noteIfGone(leader.Index)
+		}
 		if !alarm.Sleep(ctx, askPause) {
 			return context.Cause(ctx)
 		}
 	}
-	return nil
 }
 
 func (n *node) answerReplay(ctx context.Context, q standbyQuestion) (none struct{}, err error) {

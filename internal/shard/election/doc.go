@@ -14,7 +14,7 @@
 //     nodes' term, so no disk has to remember a promise.
 //   - A member reports its position only when its PostgreSQL is a standby that
 //     receives nothing and has replayed everything, and the lease that it last
-//     granted is over.
+//     granted is over, or its holder is Gone.
 //   - The winner has the highest position among two trusted members, or among
 //     all. Its disk may be an old one, so a member is trusted only while that
 //     reaches its floor, and without a floor only once it has caught up.

@@ -76,6 +76,8 @@ type (
 	Connected struct{ Index int }
 	// Unreachable says that the link to a member broke.
 	Unreachable struct{ Index int }
+	// Gone says that a member's machine refuses connections at its address, as when its process has ended.
+	Gone ID
 	// TookTerm ends Env.TakeTerm. Record is zero if the meta nodes did not answer.
 	TookTerm struct {
 		Won    bool

@@ -85,6 +85,15 @@ func (u Unreachable) apply(m *Member) {
 	}
 }
 
+// The dead answer nobody, so their leases need no waiting for. A firewall can refuse connections too. That does
+// what a jump of this member's clock would, and is as harmless: no answer rests on a lease alone (claim.go).
+func (g Gone) apply(m *Member) {
+	if m.grant.holder == ID(g) {
+		m.grant.until = 0
+		Unreachable{g.Index}.apply(m)
+	}
+}
+
 func (m *Member) suspects() bool { return m.role != Leader && m.now >= m.suspectAt }
 
 // beats reports whether this member sends on a timer. A content standby only answers its leader.

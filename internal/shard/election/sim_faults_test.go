@@ -54,9 +54,11 @@ type faults struct {
 	// ambush is a fault that waits for a task of its kind to start, to strike in the middle of it.
 	ambush     func(*world, *node)
 	ambushKind TaskKind
-	// clocksLie says that one has stopped or jumped, after which a lease proves nothing.
+	// clocksLie says that one has stopped or jumped, or that a living member has seemed Gone, after which a lease proves nothing.
 	clocksLie bool
-	hungMeta  hungMeta
+	// dropsDials says that no connection is refused, so that a dead primary's lease must run out.
+	dropsDials bool
+	hungMeta   hungMeta
 	// other is a second shard, whose members have this one's addresses at the indexes that are swapped.
 	other   *world
 	swapped [MaxMembers]bool
@@ -92,6 +94,7 @@ var faultKinds = []func(*world, *node){
 	(*world).replace,
 	(*world).stopClock,
 	func(w *world, n *node) { w.clocksLie = true; n.offset += w.upTo(5 * time.Second) },
+	(*world).refuseConnections,
 	func(w *world, _ *node) { // the power fails
 		for _, n := range slices.Clone(w.nodes) {
 			w.kill(n)
@@ -99,6 +102,19 @@ var faultKinds = []func(*world, *node){
 		}
 		w.restartDead()
 	},
+}
+
+// refuseConnections puts a node behind a firewall that answers for it as for a dead one.
+func (w *world) refuseConnections(n *node) {
+	w.clocksLie, n.deaf, n.mute = true, true, true
+	for _, other := range w.nodes {
+		if other.id.Index != n.id.Index {
+			other.later(0, func() {
+				other.handle(Unreachable{n.id.Index})
+				other.handle(Gone(n.id))
+			})
+		}
+	}
 }
 
 // runFaults runs one schedule: a while of faults, then calm.
@@ -119,6 +135,7 @@ func runFaults(seed uint64, planted bug) *world {
 	level := func(high float64) float64 { return high * float64(w.rand.IntN(3)) / 2 * w.rand.Float64() }
 	w.loss, w.lateness, w.slowness, w.taskFailure = level(0.3), level(0.2), level(0.1), level(0.05)
 	w.reboots, w.readTime = level(1), time.Duration(level(float64(4*time.Second)))
+	w.dropsDials = seed%3 == 0
 	gap := 100*time.Millisecond + w.upTo(2*time.Second)
 	for i := 0; i < 30 && w.failure == nil; i++ {
 		w.strike(kinds[w.rand.IntN(len(kinds))])

@@ -182,8 +182,9 @@ var directed = map[bug]func(w *world){
 	},
 	// The standby's disk is put back while it waits for an election.
 	forgetFloorAtFence: func(w *world) {
+		w.dropsDials = true
 		ahead, old := w.leaveOneBehind()
-		for ahead.member.fenced == nil {
+		for limit := w.now + time.Minute; ahead.member.fenced == nil && w.now < limit; {
 			w.run(time.Millisecond)
 		}
 		w.restart(ahead, &old)

@@ -72,6 +72,9 @@ func (w *world) kill(n *node) {
 	for _, other := range w.nodes {
 		if n.reaches(other) && other.id.Index != n.id.Index {
 			other.later(2*time.Millisecond+w.delay(time.Millisecond), func() { other.handle(Unreachable{n.id.Index}) })
+			if !w.dropsDials {
+				other.later(5*time.Millisecond, func() { other.handle(Gone(n.id)) })
+			}
 		}
 	}
 }

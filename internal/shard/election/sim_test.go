@@ -111,7 +111,8 @@ func TestOneFaultCostsOneTerm(t *testing.T) {
 		fault func(*world, *node)
 		limit time.Duration
 	}{
-		"killed":              {func(w *world, n *node) { w.kill(n) }, grantTime + 400*time.Millisecond},
+		"killed":              {func(w *world, n *node) { w.kill(n) }, 400 * time.Millisecond},
+		"loses power":         {func(w *world, n *node) { n.mute = true; w.kill(n) }, Patience + 400*time.Millisecond},
 		"PostgreSQL dies":     {func(_ *world, n *node) { n.crashPostgres() }, 400 * time.Millisecond},
 		"paused":              {func(w *world, n *node) { w.pause(n, time.Minute) }, Patience + 400*time.Millisecond},
 		"deaf":                {func(_ *world, n *node) { n.deaf = true }, LeaseTime + Patience + 600*time.Millisecond},

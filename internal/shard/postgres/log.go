@@ -263,8 +263,8 @@ func (r *logReader) exitReason() error {
 	return fmt.Errorf("PostgreSQL exited: %s", cmp.Or(p.fatal, "it was stopped or killed"))
 }
 
-// routine matches what PostgreSQL says at every start, reload and end of its WAL.
-var routine = regexp.MustCompile(`^(WARNING:  specified neither|LOG:  (parameter "|received SIGHUP|listening on|` +
+// routine matches what PostgreSQL says at every start, reload and end of its WAL, and when a standby's spare backends make their plans.
+var routine = regexp.MustCompile(`^(WARNING:  specified neither|ERROR:  cannot execute SELECT.* in a read-only transaction|LOG:  (parameter "|received SIGHUP|listening on|` +
 	`invalid (record length|magic number)|unexpected pageaddr|entering standby|recovery has paused|(check|restart)point starting|recovery restart point|fetching timeline))`)
 
 // relay copies lines to the node's log. In each period it passes a text once,

@@ -20,7 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// command prepares one of PostgreSQL's programs, to run as its user and get the signal if this process dies.
+// command prepares one of PostgreSQL's programs, to run as its user and get the signal, if any, when this process dies.
 func (s *Server) command(ctx context.Context, orphaned syscall.Signal, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, filepath.Join(s.Install.Bin, program), args...)
 	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{s.dir}
@@ -91,7 +91,12 @@ func (s *Server) launch(programs proven, search *search, limits map[string]strin
 	if err != nil {
 		return nil, err
 	}
-	cmd := s.command(context.Background(), syscall.SIGQUIT, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
+	cmd := s.command(context.Background(), 0, "postgres", "-D", inherited+dataDir, "--config-file="+inherited+configFile)
+	line, err := newLifeline()
+	if err != nil {
+		return nil, errors.Join(err, log.input.Close())
+	}
+	cmd.Stdin = line.theirs
 	// With this the postmaster loads the locale itself, so that an upgrade cannot give later backends another.
 	cmd.Env = append(cmd.Env, "LC_ALL=", "LC_CTYPE="+ctypeLocale)
 	cmd.Stderr = log.input
@@ -101,9 +106,13 @@ func (s *Server) launch(programs proven, search *search, limits map[string]strin
 	}
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // for Pdeathsig, and the guard's filter
+		runtime.LockOSThread() // for the guard's filter
 		defer log.input.Close()
+		defer line.close()
 		err := s.startGuarded(p, cmd)
+		if err == nil && line.tie(cmd.Process.Pid, syscall.SIGQUIT) != nil {
+			_ = cmd.Process.Kill() // it must not outlive the node
+		}
 		p.Process = cmd.Process
 		close(p.started)
 		if started <- err; err == nil {

@@ -6,13 +6,15 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // inlet takes a stream's messages to its branch. It outlives the branch, which may by then serve another stream.
 type inlet struct {
-	t      *term
-	stream *link.Stream
+	t       *term
+	stream  *link.Stream
+	sampler *warmup.Sampler
 	// begun belongs to the link's goroutine. Branch needs t.mu, and is nil once that has ended.
 	begun  bool
 	branch *branch
@@ -32,6 +34,9 @@ func (in *inlet) Receive(kind link.Kind, payload []byte) {
 		e.Request = &first.request
 	}
 	err := in.decode(&e, kind, payload)
+	if err == nil && kind == shardwire.KindRequest {
+		in.sampler.Note(e.Request)
+	}
 	t.mu.Lock()
 	defer t.unlock()
 	switch {

@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
+	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/split"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	Retention time.Duration
 	// MaxBackends bounds the backends that run clients' statements. The node needs up to 56 more.
 	MaxBackends int
+	// Spares are the backends that the member has kept as a standby.
+	Spares *warmup.Spares
 }
 
 // Term is one run of PostgreSQL as the primary.
@@ -86,6 +89,7 @@ type Term struct {
 type Service struct {
 	config  Config
 	serving atomic.Pointer[term]
+	sampler warmup.Sampler
 	// past sums the counts of earlier terms.
 	past atomic.Pointer[counts]
 }
@@ -114,7 +118,7 @@ func (s *Service) Register(mux *link.Mux) {
 			stream.SendLast(&done)
 			return ignore{}
 		}
-		return &inlet{t: t, stream: stream}
+		return &inlet{t: t, stream: stream, sampler: &s.sampler}
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)

@@ -64,6 +64,7 @@ func (t *term) start() error {
 		{"check whose data this is", t.assume},
 		{"follow the WAL", t.startExaminer},
 		{"start the core", t.startCore},
+		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {

@@ -1,0 +1,179 @@
+package warmup
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/pool"
+)
+
+const (
+	// A primary with fewer than fewestBackends starts them quickly enough.
+	fewestBackends, mostSpares = 8, 32
+	// One spare of the node's own goes with each ownShare of the clients'.
+	ownShare = 8
+	// stepPause follows each connection and each statement, which take a few milliseconds.
+	stepPause = 100 * time.Millisecond
+)
+
+// selectCatalog gives the schema version, a blank, and all else that a backend keeps from its start.
+const selectCatalog = `SELECT concat(version, ' ', (SELECT array_agg(s::text ORDER BY s::text) FROM pg_db_role_setting s),
+	(SELECT array_agg((oid, rolname) ORDER BY oid) FROM pg_roles), (SELECT installed FROM sluice.release)) FROM sluice.schema_version`
+
+var spareGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "sluice_member_spare_backends", Help: "Backends that a standby keeps ready for clients."})
+
+// Config says how a primary starts its backends.
+type Config struct {
+	Server *pool.Server
+	// Superuser has backends without settings, and clients have those with ClientSettings.
+	Superuser      string
+	ClientSettings map[string]string
+}
+
+// Spares are a standby's backends. One goroutine at a time uses them.
+type Spares struct {
+	Config
+	// catalog is the result of selectCatalog from before any was started.
+	catalog    string
+	postmaster int
+	clients    []*spare
+	own        []*pool.Backend
+}
+
+type spare struct {
+	*pool.Backend
+	role    string
+	planned map[textKey]bool
+}
+
+// Fit brings the spares in line with a workload, slowly. It takes the process id of the standby's postmaster.
+func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int) {
+	if w.Backends < fewestBackends || len(w.Statements) == 0 {
+		s.drop()
+		return
+	}
+	if postmaster != s.postmaster || !s.areFor(w.Schema) {
+		s.drop()
+		s.catalog, s.postmaster = s.readCatalog(ctx), postmaster
+	}
+	if !s.areFor(w.Schema) {
+		return // replay is behind, or the workload is
+	}
+	s.clients = slices.DeleteFunc(s.clients, (*spare).Broken)
+	for i := 0; i < min(w.Backends, mostSpares) && ctx.Err() == nil; i++ {
+		if i == len(s.clients) && s.add(ctx, w.anyRole()) != nil {
+			return // a standby does not always take connections
+		}
+		s.clients[i].learn(ctx, w)
+		spareGauge.Set(float64(len(s.clients)))
+	}
+}
+
+// HandOver gives the spares to a new primary's pools, unless the catalog has changed since they were started.
+func (s *Spares) HandOver(ctx context.Context, clients, own *pool.Pool) {
+	defer s.drop()
+	if s.clients == nil || s.readCatalog(ctx) != s.catalog {
+		return
+	}
+	for _, b := range s.clients {
+		clients.Inherit(b.Backend)
+	}
+	for _, b := range s.own {
+		own.Inherit(b)
+	}
+	s.clients, s.own = nil, nil
+}
+
+func (s *Spares) areFor(schema uint64) bool {
+	return strings.HasPrefix(s.catalog, strconv.FormatUint(schema, 10)+" ")
+}
+
+func (s *Spares) drop() {
+	for _, b := range s.clients {
+		b.Close()
+	}
+	for _, b := range s.own {
+		b.Close()
+	}
+	*s = Spares{Config: s.Config}
+	spareGauge.Set(0)
+}
+
+// patience bounds each statement. One that waited for a lock would hold up replay, or a term's start.
+const patience = "250ms"
+
+// readCatalog returns nothing after a failure.
+func (s *Spares) readCatalog(ctx context.Context) string {
+	b, err := s.Server.Connect(ctx, s.Superuser, map[string]string{"search_path": "pg_catalog", "role": "none", "lock_timeout": patience})
+	if err != nil {
+		return ""
+	}
+	defer b.Close()
+	defer context.AfterFunc(ctx, b.Disconnect)()
+	b.QueueOnce(selectCatalog)
+	reply, _ := b.Run()
+	return string(reply.Value)
+}
+
+func (s *Spares) add(ctx context.Context, role string) error {
+	if len(s.own) <= len(s.clients)/ownShare {
+		b, err := s.Server.Connect(ctx, s.Superuser, nil)
+		if err != nil {
+			return err
+		}
+		s.own = append(s.own, b)
+	}
+	alarm.Sleep(ctx, stepPause)
+	b, err := s.Server.Connect(ctx, role, s.ClientSettings)
+	if err == nil {
+		s.clients = append(s.clients, &spare{b, role, map[textKey]bool{}})
+	}
+	return err
+}
+
+// anyRole draws a role, by its share of the statements.
+func (w *Workload) anyRole() (role string) {
+	total := 0
+	for _, st := range w.Statements {
+		if total += st.Count; rand.IntN(max(total, 1)) < st.Count {
+			role = st.Role
+		}
+	}
+	return role
+}
+
+// learn plans the statements of the spare's role that it has not yet.
+func (b *spare) learn(ctx context.Context, w Workload) {
+	if len(b.planned) > maxSampled {
+		b.Close()
+	}
+	for i := range w.Statements {
+		if st := &w.Statements[i]; st.Role == b.role && !b.planned[st.key()] && !b.Broken() && alarm.Sleep(ctx, stepPause) {
+			b.planned[st.key()] = true
+			b.plan(ctx, st, w.Schema)
+		}
+	}
+}
+
+// plan binds a statement until PostgreSQL has made its plan for all values. Errors do not matter:
+// a standby refuses SELECT FOR UPDATE, but only once it has the plan.
+func (b *spare) plan(ctx context.Context, st *Statement, schema uint64) {
+	defer context.AfterFunc(ctx, b.Disconnect)()
+	if b.Adopt(pool.Demand{Profile: pool.NewProfile(st.Role, st.Settings), Schema: schema}) != nil {
+		b.Close()
+		return
+	}
+	for _, bind := range slices.Concat(st.Binds, st.Binds[:min(len(st.Binds), 1)]) {
+		b.QueueOwn("SELECT pg_catalog.set_config('lock_timeout', '" + patience + "', true)")
+		b.QueueBind(st.SQL, st.Types, bind, schema)
+		_, _ = b.Run()
+	}
+}
