@@ -33,6 +33,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
 | | [missing-files](missing-files.md) | How does a lost file stop an answer, when stored code can catch its error? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
+| | [warm-failover](warm-failover.md) | Why did a stall at the peak feed itself, and a killed primary take a second to be missed? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
 | | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |

@@ -77,3 +77,9 @@ Two ways would work, and neither was built.
 
 - **Checkpoints.** A primary's are spread over nine tenths of their interval. A standby's take a fifth, so that a failover seldom meets one. What that costs on a disk that many members share was not measured.
 - **Huge pages for the shared buffers.** A trial with a preloaded library saved 3% of all processor time. `MADV_COLLAPSE` needs the mapping aligned, and Linux aligns shared memory only where the operator has allowed it huge pages. Then, or with pages reserved, PostgreSQL gets them unaided.
+
+## The kernel's writeback after a load
+
+At scale 0.125, 15 s into a run on freshly loaded data, the disk wrote 1.6 GB a second for 5 s. A write took 3.3 ms where the run's mean was 0.2, and 3.7 s worth of checkouts were late, three quarters of them waiting for durability. No checkpointer was busy. So I took it for the pages that the load had appended on 24 members, which Linux keeps for half a minute.
+
+`backend_flush_after` does not cover extending a file. So after each 16 MiB of WAL a member starts the writing of whatever its files have grown by. It does not wait, since a wait would consume an error that PostgreSQL's next sync must see.
