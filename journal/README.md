@@ -19,6 +19,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [gateway-stalls](gateway-stalls.md) | Why did a collection of garbage hold up every message, and why are huge pages gone? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
+| | [queues](queues.md) | Who should go first when a checkout waits in dozens of queues, and a browse in two? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
 | | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? |

@@ -20,6 +20,8 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [node-turns](node-turns.patch) | 84de53f0 | [node-cost](../node-cost.md) |
+| [queues-first-turns](queues-first-turns.patch) | 2b1ecfd2 | [queues](../queues.md) |
+| [queues-second-turns](queues-second-turns.patch) | c875b12f | [queues](../queues.md) |
 | [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |

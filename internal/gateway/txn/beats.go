@@ -11,7 +11,7 @@ import (
 // beatGaps has the least time between two beats. While processors are short, what fewer beats save is worth more than the wait for one.
 var beatGaps = [...]oracle.Gaps{
 	strain.Easy:      {},
-	strain.Busy:      {Patient: 2 * time.Millisecond},
+	strain.Busy:      {Patient: 2 * time.Millisecond, Hurried: time.Millisecond / 2},
 	strain.Saturated: {Patient: 2 * time.Millisecond, Hurried: time.Millisecond},
 }
 
