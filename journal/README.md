@@ -61,6 +61,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [shard-key-hash](shard-key-hash.md) | How do all spellings of a key reach one shard? |
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [change-feed](change-feed.md) | Where does the change feed come from? |
+| | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |

@@ -41,6 +41,7 @@ var reasons = map[string]string{
 	"bar_repeat":                 "it can only have the caller's own block refused",
 	"defer_closed_constraints":   "SET CONSTRAINTS ALL does as much, and it runs no user's code",
 	"backend_query":              "it is PostgreSQL's current_query",
+	"suspend_triggers":           "it checks for the rights of sluice",
 	"replicates":                 "pg_roles shows as much",
 	"pg_replication_slots":       "PostgreSQL's view is open too",
 	"pg_publication_tables":      "PostgreSQL's view is open too",

@@ -90,7 +90,7 @@ var DistributionFunctions = []string{"create_distributed_table", "create_referen
 
 // Declares reports whether a function is one of those, or declares a column additive.
 func Declares(schema, name string) bool {
-	return slices.Contains(DistributionFunctions, name) || schema == "sluice" && name == "set_additive"
+	return slices.Contains(DistributionFunctions, name) || schema == "sluice" && (name == "set_additive" || name == "suspend_triggers")
 }
 
 func (c *Catalog) functionUsage(f *Function) Usage {

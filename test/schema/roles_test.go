@@ -74,7 +74,7 @@ func TestTheDefaultRoleGainsNoRights(t *testing.T) {
 		t.Errorf("an outcome row without the token: got %v, want it refused for its missing key", err)
 	}
 	for _, sql := range []string{
-		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice REPLICATION", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
+		"ALTER ROLE sluice SUPERUSER", "ALTER ROLE sluice NOREPLICATION", "SELECT pg_create_physical_replication_slot('s')", "ALTER ROLE sluice BYPASSRLS", "GRANT postgres TO sluice", "SET ROLE postgres",
 		"GRANT pg_write_all_data TO sluice", "GRANT pg_read_all_data TO sluice", "GRANT pg_signal_backend TO sluice",
 		"GRANT pg_execute_server_program TO sluice", "CREATE ROLE helper IN ROLE pg_read_server_files",
 		"ALTER DATABASE postgres SET work_mem = 99", "ALTER DATABASE sluice SET session_replication_role = replica", "SET session_replication_role = replica",

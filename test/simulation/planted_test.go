@@ -159,7 +159,7 @@ var plantedBugs = []plantedBug{
 	{"an exposed attempt is replayed", replays,
 		edit{attemptDir + "retry.go", "|| a.commit.doubt != nil || !a.env.Replayable()", "|| a.commit.doubt != nil"}},
 	{"a home commits an attempt that it has given up", atomicity,
-		edit{ledgerDir + "home.go", "ok && a.N <= last.N {", "ok && w.Attempt.N < last.N {"}},
+		edit{ledgerDir + "home.go", "ok && a.N <= last.N {", "ok && a.N < last.N {"}},
 	{"a commit whose answer is lost counts as aborted", durability,
 		edit{"gateway/txn/commit/coordinator.go", "case c.phase == committing && failure == shardwire.Unknown:", "case false:"}},
 	{"one fence makes a lookup say aborted", lookups,

@@ -65,6 +65,10 @@ func mustHold(t *testing.T, flags string) verify.Report {
 
 const eightShards = "--shards 8 --replicas 1 --faults none --exporters 1 --bulk-mb 0 "
 
+func TestEverySnapshotIsABeginningOfTheFeed(t *testing.T) {
+	mustHold(t, "--feed --shards 3 --replicas 1 --clients 6 --exporters 0 --bulk-mb 0 --faults kill-gateway --count 2")
+}
+
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	want, duration := 1_000, "10s" // starting the cluster costs more than that
 	if *long {

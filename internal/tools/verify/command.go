@@ -33,6 +33,7 @@ type options struct {
 	count, splits, restores int
 	clients, exporters      int
 	bulkMB                  int
+	feed                    bool
 	seed                    uint64
 	keep, strict, sandboxed bool
 
@@ -81,6 +82,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
 	f.IntVar(&o.exporters, "exporters", 2, "clients that stream large results")
+	f.BoolVar(&o.feed, "feed", false, "publish the main tables, and check the change feed too; their writes then take another path, so also run without")
 	f.IntVar(&o.bulkMB, "bulk-mb", 32, "the size of the largest bulk load, in MB; 0 for none")
 	f.IntVar(&o.spec.Shards, "shards", 4, "the number of shards")
 	f.IntVar(&o.spec.Replicas, "replicas", 3, "the members of each shard: 3, or 1")

@@ -174,5 +174,5 @@ func writeRecord(dir string, h *history.History) error {
 	return errors.Join(
 		writeJSON(filepath.Join(dir, "transactions.jsonl"), h.Txns...), writeJSON(filepath.Join(dir, "lookups.jsonl"), h.Lookups...),
 		writeJSON(filepath.Join(dir, "faults.jsonl"), h.Faults...), writeJSON(filepath.Join(dir, "final.json"), h.Final),
-		writeJSON(filepath.Join(dir, "listeners.jsonl"), h.Listeners...))
+		writeJSON(filepath.Join(dir, "listeners.jsonl"), h.Listeners...), writeJSON(filepath.Join(dir, "feed.jsonl"), h.Feed...))
 }

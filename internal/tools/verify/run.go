@@ -53,7 +53,7 @@ func (o *options) verify(ctx context.Context) (err error) {
 		return err
 	}
 	load, err := clients.Prepare(ctx, clients.Config{
-		Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, BulkMB: o.bulkMB, Duration: o.duration, Splits: o.parents,
+		Servers: servers, Seed: o.seed, Clients: o.clients, Exporters: o.exporters, BulkMB: o.bulkMB, Duration: o.duration, Splits: o.parents, Feed: o.feed,
 	})
 	if err != nil {
 		return err

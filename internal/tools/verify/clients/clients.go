@@ -37,6 +37,8 @@ type Config struct {
 	Clients, Exporters int
 	// BulkMB is the size of the largest bulk load, or 0 for none.
 	BulkMB int
+	// Feed publishes the cells, and reads the change feed.
+	Feed bool
 	// Duration is how long the load is expected to run. It may run longer.
 	Duration time.Duration
 }
@@ -57,6 +59,7 @@ type Load struct {
 
 	listening     sync.WaitGroup
 	stopListening context.CancelFunc
+	consumer      *consumer
 
 	mu        sync.Mutex
 	listeners []history.Listener
@@ -88,6 +91,9 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	statements := slices.Concat(storedCode, countingCode, sharedCode)
 	if layout.System == drive.Sluice { // others have no keys across shards
 		statements = append(statements, keyConstraints...)
+	}
+	if l.Feed {
+		statements = append(statements, publishing...)
 	}
 	err = l.env.Exec(ctx, statements...)
 	l.began = time.Now()
@@ -132,6 +138,9 @@ func (l *Load) Run(ctx context.Context) {
 		group.Go(func() { job(l.newWorker(l.Clients+i), ctx) })
 	}
 	l.startListeners(ctx)
+	if l.Feed {
+		l.startConsumer(ctx)
+	}
 	for i := range l.Exporters {
 		group.Go(func() { l.export(ctx, i) })
 	}
@@ -155,6 +164,7 @@ func (l *Load) specialists() []func(*worker, context.Context) {
 	}
 	if l.env.Layout.System == drive.Sluice {
 		jobs = append(jobs, slices.Repeat([]func(*worker, context.Context){(*worker).contend}, joiners)...)
+		jobs = append(jobs, (*worker).sellSerially, (*worker).sellSerially)
 	}
 	if l.BulkMB > 0 {
 		jobs = append(jobs, (*worker).loadBulk)

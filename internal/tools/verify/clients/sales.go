@@ -101,6 +101,22 @@ func (w *worker) sale() []step {
 	return w.explicit(t, pipelined, steps)
 }
 
+// sellSerially does "count, insert" with no lock, at stalls of its own.
+func (w *worker) sellSerially(ctx context.Context) {
+	w.repeat(ctx, w.index, 10*sellEvery, func() {
+		t, stall := w.newTxn("serializable sale"), -1-int64(w.Now()/time.Second)
+		t.Keys, t.Sale = []int64{firstUnread + t.N}, &history.Sale{Stall: stall, Counted: -1, Serializable: true}
+		script := w.atLevel(t, false, w.rand.IntN(2) == 0, []step{
+			{statement: countAnywhere, args: []int64{stall}, note: func(_ *history.Statement, result client.Result) { t.Sale.Counted = result.Int() }},
+			{statement: insertTicket, args: []int64{t.N, t.Keys[0], stall, t.Keys[0]}},
+		})
+		script[0].statement = beginSerializable
+		w.submit(ctx, &w.home, script)
+	})
+}
+
+var beginSerializable = client.NewStatement("BEGIN ISOLATION LEVEL SERIALIZABLE")
+
 func expectRows(n int64) func(*history.Statement, client.Result) {
 	return func(record *history.Statement, _ client.Result) { record.Expected = n }
 }

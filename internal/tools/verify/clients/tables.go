@@ -109,7 +109,10 @@ func (l *Load) Finish(ctx context.Context) (*history.History, error) {
 
 	stuck := l.dismissListeners(ctx)
 
-	h := &history.History{Txns: l.txns, Lookups: l.lookups, Listeners: l.listeners, Stuck: stuck}
+	h := &history.History{Txns: l.txns, Lookups: l.lookups, Listeners: l.listeners, Stuck: stuck, FirstUnpublished: firstEntry}
+	if l.Feed {
+		l.dismissConsumer(ctx, h)
+	}
 	return h, l.readFinal(ctx, l.env, h)
 }
 

@@ -32,6 +32,8 @@ const (
 	Keys            Check = "keys"
 	Sequence        Check = "sequence"
 	Notifications   Check = "notifications"
+	Feed            Check = "feed"
+	Serial          Check = "serial"
 	Dropped         Check = "connection"
 	StrayError      Check = "errors"
 	Recovery        Check = "recovery"
@@ -61,6 +63,8 @@ var Promises = []struct {
 	{Keys, "no snapshot has a duplicate or an orphan across shards, and a lookup by a key finds its row"},
 	{Sequence, "a value drawn after another was acknowledged is the larger, and none is committed twice"},
 	{Notifications, "a listener hears of each commit that notifies once, and in order"},
+	{Feed, "the change feed has each commit whole and once, and every snapshot is a beginning of it"},
+	{Serial, "of two serializable transactions that each miss the other's row, at most one commits"},
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
 	{StrayError, "clients get only the errors that they are told to expect"},
 	{Recovery, "no node stops unasked, and all of it recovers once the faults end"},
@@ -123,6 +127,7 @@ func (h *History) Check() Verdict {
 	c.checkKeys()
 	c.checkSequence()
 	c.checkListeners()
+	c.checkFeed()
 	for _, generation := range slices.Sorted(maps.Keys(generations)) {
 		for _, t := range generations[generation] {
 			c.checkWrites(t)

@@ -38,6 +38,8 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Keys:            {leavesOrphan},
 		Sequence:        {drawsAgain, drawsFromCache},
 		Notifications:   {dropsNotification, notifiesTwice, notifiesOutOfOrder, notifiesOfFailure},
+		Feed:            {feedDrops, feedSplits, feedReorders},
+		Serial:          {allowsSkew},
 		Dropped:         {dropsClient, hangs},
 		StrayError:      {leaksDeadlock, doubtsForNothing, doubtsTooSoon, refusesLate},
 		Recovery:        {leavesPrepared},

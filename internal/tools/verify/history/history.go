@@ -38,6 +38,9 @@ type History struct {
 	Faults  []Fault  `json:"faults"`
 	// Listeners has one entry for each connection that listened for notifications.
 	Listeners []Listener `json:"listeners"`
+	// Feed has the cells of each transaction in the change feed, or is nil if that was not read. It covers the keys below FirstUnpublished.
+	Feed             [][]Cell `json:"feed"`
+	FirstUnpublished int64    `json:"first_unpublished"`
 	// Final holds the list of each cell that was written.
 	Final map[int64][]int64 `json:"final"`
 	// Copies holds, for each shard, the lists in its copy of the reference table.
@@ -99,6 +102,8 @@ type Sale struct {
 	Stall int64 `json:"stall"`
 	// Counted is how many tickets it found under the lock, or -1 if its client was not told.
 	Counted int64 `json:"counted"`
+	// Serializable says that it relies on that level, in place of a lock.
+	Serializable bool `json:"serializable,omitempty"`
 }
 
 // Listener is what one connection heard.

@@ -51,6 +51,10 @@ const (
 	notifiesTwice        bug = "delivers a notification twice"
 	notifiesOutOfOrder   bug = "delivers notifications out of order"
 	notifiesOfFailure    bug = "delivers the notification of a transaction that failed"
+	allowsSkew           bug = "lets a serializable transaction miss an earlier one's row"
+	feedDrops            bug = "leaves a transaction out of the feed"
+	feedSplits           bug = "gives a transaction to the feed in parts"
+	feedReorders         bug = "gives the feed a transaction before an unrelated earlier one"
 	leavesPrepared       bug = "leaves a transaction prepared"
 	criesWolf            bug = "calls a sound member damaged"
 )
@@ -83,7 +87,7 @@ type modelTxn struct {
 }
 
 func runModel(seed uint64, planted bug) *History {
-	m := &model{History: History{Final: map[int64][]int64{}}, random: rand.New(rand.NewPCG(seed, 0)), bug: planted, schemas: []int64{0}}
+	m := &model{History: History{Final: map[int64][]int64{}, FirstUnpublished: modelCells}, random: rand.New(rand.NewPCG(seed, 0)), bug: planted, schemas: []int64{0}}
 	var clients [4]*modelTxn
 	for step := 0; step < 3000 || slices.ContainsFunc(clients[:], func(t *modelTxn) bool { return t != nil }); step++ {
 		m.now += 10 * time.Microsecond
@@ -259,13 +263,14 @@ func (m *model) commit(t *modelTxn) bool {
 	m.sell(t)
 	m.draw(t)
 	m.notify(t)
+	m.publish(t)
 	m.report(t)
 	return false
 }
 
 func (m *model) sell(t *modelTxn) {
-	t.Sale = &Sale{Counted: m.sold}
-	if m.slips(missesLastHolder) {
+	t.Sale = &Sale{Counted: m.sold, Serializable: m.bug == allowsSkew || m.bug == noBug && t.N%2 == 0}
+	if m.slips(missesLastHolder) || m.slips(allowsSkew) {
 		t.Sale.Counted--
 	} else if m.bug == countsUncommitted {
 		t.Sale.Counted++
@@ -285,6 +290,24 @@ func (m *model) draw(t *modelTxn) {
 		*s.Breaches = 1
 	}
 	t.Statements = append(t.Statements, s)
+}
+
+func (m *model) publish(t *modelTxn) {
+	var cells []Cell
+	for _, key := range t.Keys {
+		cells = append(cells, Cell{key, int32(len(m.Final[key])), int32(t.N)})
+	}
+	last := len(m.Feed) - 1
+	related := last < 0 || slices.ContainsFunc(m.Feed[last], func(c Cell) bool { return slices.Contains(t.Keys, c.Key) })
+	switch {
+	case m.slips(feedDrops):
+	case len(cells) > 1 && m.slips(feedSplits):
+		m.Feed = append(m.Feed, cells[:1], cells[1:])
+	case !related && m.bug == feedReorders:
+		m.Feed = slices.Insert(m.Feed, last, cells)
+	default:
+		m.Feed = append(m.Feed, cells)
+	}
 }
 
 func (m *model) notify(t *modelTxn) {

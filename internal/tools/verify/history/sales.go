@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// checkSales holds a stall's sellers to counting 0, 1, 2 and so on, since each held its lock until it committed.
+// checkSales holds a stall's sellers to counting 0, 1, 2 and so on, since each held its lock until it committed, or was serializable.
 func (c *checker) checkSales() {
 	stalls := map[int64][]*Txn{}
 	for _, t := range c.Txns {
@@ -21,11 +21,15 @@ func (c *checker) checkSales() {
 			if counted < 0 {
 				continue
 			}
-			c.Examined[LockRule]++
+			check := LockRule
+			if t.Sale.Serializable {
+				check = Serial
+			}
+			c.Examined[check]++
 			if other := byCount[counted]; other != nil {
-				c.broke(LockRule, t, "%v and %v both counted %d tickets under the lock of stall %d", other, t, counted, stall)
+				c.broke(check, t, "%v and %v both counted %d tickets of stall %d", other, t, counted, stall)
 			} else if counted >= int64(len(sellers)) {
-				c.broke(LockRule, t, "%v counted %d tickets of stall %d, which sold %d in all", t, counted, stall, len(sellers))
+				c.broke(check, t, "%v counted %d tickets of stall %d, which sold %d in all", t, counted, stall, len(sellers))
 			}
 			byCount[counted] = t
 		}

@@ -1,9 +1,7 @@
-package backup
+package movein_test
 
 import (
 	"net/url"
-	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"testing"
@@ -14,18 +12,16 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// moveIn runs the manual's own commands, and returns what they print.
+// moveIn returns what the command prints.
 func moveIn(t *testing.T, old string, c *testcluster.Cluster) string {
-	manual, err := os.ReadFile("../../docs/backup.md")
+	return move{t, old, c.DSNs()[0], "SELECT create_reference_table('users'), create_distributed_table('contacts', 'user_id')"}.must("--switch")
+}
+
+func dialAs(t *testing.T, dsn, role string) testcluster.Session {
+	u, err := url.Parse(dsn)
 	testcluster.Check(t, err)
-	commands := regexp.MustCompile("(?s)## Moving in.*?```sh\n(.*?)```").FindSubmatch(manual)[1]
-	move := exec.CommandContext(t.Context(), "bash", "-c", string(commands))
-	move.Env = append(os.Environ(), "OLD="+old, "NEW="+c.DSNs()[0], "PATH="+os.Getenv("SLUICE_PG_BIN")+":"+os.Getenv("PATH"))
-	out, err := move.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return string(out)
+	u.User = url.UserPassword(role, "p")
+	return testcluster.Dial(t, u.String())
 }
 
 func TestMovingInFromOnePostgreSQL(t *testing.T) {
@@ -33,7 +29,7 @@ func TestMovingInFromOnePostgreSQL(t *testing.T) {
 	testcluster.Dial(t, old).RunEach("CREATE ROLE reader LOGIN PASSWORD 'p'", `CREATE ROLE "the ""old"" owner"`,
 		"ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO reader",
 		`ALTER DEFAULT PRIVILEGES FOR ROLE "the ""old"" owner" GRANT USAGE ON SEQUENCES TO reader`,
-		"CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE contacts (user_id int REFERENCES users); CREATE TABLE notes (note text)",
+		"CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE contacts (user_id int PRIMARY KEY REFERENCES users); CREATE TABLE notes (note text PRIMARY KEY)",
 		"INSERT INTO users SELECT generate_series(1, 10); INSERT INTO contacts TABLE users",
 		"INSERT INTO notes VALUES ('ALTER DEFAULT PRIVILEGES FOR ROLE x stays')",
 		"CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM contacts")
@@ -58,7 +54,7 @@ func TestMovingInKeepsRolesAndSettingsOrSaysThatItDoesNot(t *testing.T) {
 		ALTER ROLE clerk IN DATABASE template1 SET lock_timeout = '55s'; ALTER ROLE clerk SET default_transaction_read_only = on;
 		REVOKE ALL ON DATABASE postgres FROM PUBLIC; GRANT CONNECT ON DATABASE postgres TO staff; GRANT ALL ON DATABASE postgres TO boss;
 		GRANT SET ON PARAMETER log_statement TO boss;
-		CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE contacts (user_id int);
+		CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE contacts (user_id int PRIMARY KEY);
 		CREATE MATERIALIZED VIEW closing AS SELECT extract(day FROM timestamptz '2026-11-30 21:00-05'); GRANT SELECT ON closing TO staff;
 		ALTER DATABASE postgres SET default_transaction_read_only = on`)
 	grantsHaveOptions := source.Int("SHOW server_version_num") >= 160000

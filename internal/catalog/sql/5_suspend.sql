@@ -1,0 +1,23 @@
+-- While rows are replayed from another server, their triggers have run there already, and their foreign keys have been checked.
+-- This does for all tables and sessions what session_replication_role does for one session. Unique keys are still checked.
+CREATE FUNCTION sluice.suspend_triggers(suspend boolean) RETURNS void LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
+DECLARE
+  target regclass;
+BEGIN
+  PERFORM sluice.require_operator('suspend triggers');
+  IF sluice.changing() IS NULL THEN
+    PERFORM sluice.refuse('sluice.suspend_triggers would change one shard alone', 'Call it in a SELECT of its own.');
+  END IF;
+  INSERT INTO sluice.suspended
+  SELECT tgrelid, t.oid, tgenabled FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid LEFT JOIN pg_constraint k ON k.oid = tgconstraint
+    WHERE suspend AND tgenabled <> 'D' AND (contype = 'f' OR NOT tgisinternal AND pronamespace <> 'sluice'::regnamespace)
+  UNION ALL SELECT oid, NULL, NULL FROM pg_class WHERE suspend AND relforcerowsecurity;
+  FOR target IN SELECT oid FROM pg_class WHERE oid IN (SELECT relation FROM sluice.suspended) LOOP
+    EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target);
+  END LOOP;
+  UPDATE pg_trigger SET tgenabled = CASE WHEN suspend THEN 'D' ELSE enabled END FROM sluice.suspended s WHERE oid = s.trigger;
+  -- Any update also has backends read the table's triggers again.
+  UPDATE pg_class SET relforcerowsecurity = NOT suspend AND (relforcerowsecurity OR oid IN (SELECT relation FROM sluice.suspended s WHERE s.trigger IS NULL))
+  WHERE oid IN (SELECT relation FROM sluice.suspended);
+  DELETE FROM sluice.suspended WHERE NOT suspend;
+END $$;

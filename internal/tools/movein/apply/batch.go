@@ -1,0 +1,181 @@
+package apply
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// Batch has the changes that have not been written yet.
+type Batch struct {
+	tables    map[string]*Table
+	relations map[uint32]*Table
+	changes   map[*Table]*changes
+	emptied   []string
+	// Size is roughly the bytes of those changes.
+	Size int
+}
+
+// NewBatch returns an empty one, for one stream.
+func NewBatch(tables []Table) *Batch {
+	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}}
+	for i, t := range tables {
+		b.tables[t.Name] = &tables[i]
+	}
+	return b
+}
+
+// MismatchError names a table in the stream that is unknown, or has other columns.
+type MismatchError string
+
+func (e MismatchError) Error() string { return "the two sides do not have the same table " + string(e) }
+
+// Add takes the stream's next message.
+func (b *Batch) Add(message pglogrepl.Message) error {
+	switch m := message.(type) {
+	case *pglogrepl.RelationMessage:
+		name := pgx.Identifier{m.Namespace, m.RelationName}.Sanitize()
+		t := b.tables[name]
+		if t == nil || !slices.EqualFunc(t.Columns, m.Columns, func(c Column, sent *pglogrepl.RelationMessageColumn) bool {
+			return c.Name == sent.Name && (!c.Key || sent.Flags != 0)
+		}) {
+			return MismatchError(name)
+		}
+		b.relations[m.RelationID] = t
+	case *pglogrepl.InsertMessage:
+		b.of(m.RelationID).insert(b.row(m.Tuple))
+	case *pglogrepl.UpdateMessage:
+		b.of(m.RelationID).update(b.row(cmp.Or(m.OldTuple, m.NewTuple)).values, b.row(m.NewTuple))
+	case *pglogrepl.DeleteMessage:
+		b.of(m.RelationID).remove(b.row(m.OldTuple).values)
+	case *pglogrepl.TruncateMessage:
+		for _, id := range m.RelationIDs {
+			delete(b.changes, b.relations[id])
+			b.emptied, b.Size = append(b.emptied, b.relations[id].Name), b.Size+overhead
+		}
+	}
+	return nil
+}
+
+// overhead is about what a row or a value takes besides its text.
+const overhead = 32
+
+func (b *Batch) row(tuple *pglogrepl.TupleData) newRow {
+	b.Size += overhead
+	for _, c := range tuple.Columns {
+		b.Size += overhead + len(c.Data)
+	}
+	return rowOf(tuple)
+}
+
+func (b *Batch) of(relation uint32) *changes {
+	t := b.relations[relation]
+	if b.changes[t] == nil {
+		b.changes[t] = newChanges(t)
+	}
+	return b.changes[t]
+}
+
+// Write empties the batch into a connection's open transaction. Both servers must print values alike.
+func (b *Batch) Write(ctx context.Context, conn *pgx.Conn) error {
+	for _, name := range b.emptied { // TRUNCATE minds foreign keys even when they are off
+		if _, err := conn.Exec(ctx, "DELETE FROM ONLY "+name); err != nil {
+			return err
+		}
+	}
+	for _, c := range b.changes {
+		rows, err := c.deleteGone(ctx, conn)
+		if err == nil {
+			rows, err = c.finish(rows)
+		}
+		if err == nil && rows != nil {
+			_, err = conn.PgConn().CopyFrom(ctx, copyText(rows), c.CopyIn())
+		}
+		if err != nil {
+			return fmt.Errorf("write %s: %w", c.Name, err)
+		}
+	}
+	clear(b.changes)
+	b.emptied, b.Size = nil, 0
+	return nil
+}
+
+// List returns the columns as SQL.
+func (t *Table) List() string {
+	var names []string
+	for _, c := range t.Columns {
+		names = append(names, sqltext.Quote(c.Name))
+	}
+	return strings.Join(names, ", ")
+}
+
+// CopyIn returns the statement that loads the columns.
+func (t *Table) CopyIn() string { return "COPY " + t.Name + " FROM STDIN" }
+
+func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []values, err error) {
+	if len(c.gone) == 0 {
+		return nil, nil
+	}
+	var key, casts, arrays, returned []string
+	gone := slices.Collect(maps.Values(c.gone))
+	args, whole := []any{pgx.QueryExecModeExec}, c.needsRows() // that mode asks for text
+	for i, column := range c.Columns {
+		name := sqltext.Quote(column.Name)
+		if returned = append(returned, name); !column.Key && !whole {
+			returned[i] = "NULL"
+		}
+		if column.Key {
+			key, casts, arrays = append(key, name), append(casts, "gone."+name+"::"+column.Type), append(arrays, fmt.Sprintf("$%d::text[]", len(args)))
+			args = append(args, columnOf(gone, i))
+		}
+	}
+	condition := "(%s) IN (SELECT %s"
+	if !c.Keyed { // columns may be NULL, or have no equality
+		condition = "ROW(%s)::text IN (SELECT ROW(%s)::text"
+	}
+	list := func(items []string) string { return strings.Join(items, ", ") }
+	condition = fmt.Sprintf(condition+" FROM unnest(%s) AS gone (%[1]s))", list(key), list(casts), list(arrays))
+	rows, _ := conn.Query(ctx, "DELETE FROM ONLY "+c.Name+" WHERE "+condition+" RETURNING "+list(returned), args...)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (v values, _ error) {
+		for _, value := range row.RawValues() {
+			v = append(v, bytes.Clone(value))
+		}
+		return v, nil
+	})
+}
+
+func columnOf(rows [][]values, column int) (texts []*string) {
+	for _, gone := range rows {
+		if texts = append(texts, nil); gone[0][column] != nil {
+			texts[len(texts)-1] = new(string(gone[0][column]))
+		}
+	}
+	return texts
+}
+
+var copyEscapes = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`)
+
+func copyText(rows []values) *bytes.Buffer {
+	var text bytes.Buffer
+	for _, row := range rows {
+		for i, value := range row {
+			if i > 0 {
+				text.WriteByte('\t')
+			}
+			if _, _ = copyEscapes.WriteString(&text, string(value)); value == nil {
+				text.WriteString(`\N`)
+			}
+		}
+		text.WriteByte('\n')
+	}
+	return &text
+}

@@ -1,0 +1,380 @@
+// Package movein copies a live PostgreSQL into a cluster, follows it, and switches between the two.
+//
+// The cluster has the import's phase, in the schema sluice_import. Each step either commits together with its record or
+// can be made again, so a run begins by reading the phase, and an error is met by beginning anew. One command
+// works at a time, under an advisory lock on the old server. One that only follows gives way to any other.
+package movein
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/movein/apply"
+)
+
+// Action is what a command is to do.
+type Action int
+
+// Follow and Switch begin the import if need be.
+const (
+	Follow Action = iota
+	Check
+	Compare
+	Switch
+	Back
+	Finish
+)
+
+// Options describe one command.
+type Options struct {
+	Action   Action
+	From, To string
+	// Placement is SQL that runs before the rows are copied.
+	Placement string
+	// PgDump is the path of that program.
+	PgDump string
+	// Jobs is how many tables or pieces are copied or compared at once.
+	Jobs int
+	Out  io.Writer
+}
+
+type phase string
+
+// The phases, in order.
+const (
+	unbegun   phase = ""
+	preparing phase = "preparing"
+	defining  phase = "making tables"
+	copying   phase = "copying rows"
+	building  phase = "building indexes and keys"
+	following phase = "following the old server"
+	switched  phase = "switched: the cluster takes the writes"
+	returning phase = "switching back"
+	returned  phase = "switched back: the old server takes the writes"
+)
+
+// state is the row of sluice_import.state.
+type state struct {
+	Phase phase
+	// Done counts the phase's statements that have run.
+	Done   int
+	Script script
+	Tables []apply.Table
+}
+
+const (
+	// lockKey is the advisory lock's, in two halves.
+	lockKey = "1936487785, 1"
+	// patience is for how long a side may be away.
+	patience = 5 * time.Minute
+)
+
+//go:embed watch.sql
+var watchSQL string
+
+type job struct {
+	Options
+	old, cluster side
+	// name is that of the slots and publications, and token what both sides of one import have.
+	name, token string
+	state       state
+	// reached says that both sides have answered once, and followed is the phase in which the command has followed.
+	reached  bool
+	followed phase
+
+	mu     sync.Mutex
+	saidAt time.Time
+}
+
+var errYielded = errors.New("another command has its turn")
+
+// Run carries out one command. Follow goes on until ctx ends, or another command changes the phase.
+func Run(ctx context.Context, o Options) error {
+	j := &job{Options: o, saidAt: time.Now()}
+	for sound := time.Now(); ; {
+		began := time.Now()
+		err := j.attempt(ctx)
+		if time.Since(began) > time.Minute || errors.Is(err, errYielded) {
+			sound = time.Now()
+		}
+		switch {
+		case errors.Is(err, errYielded):
+		case ctx.Err() != nil && j.followed != unbegun:
+			return nil
+		case ctx.Err() != nil || !j.reached || !passes(err) || time.Since(sound) > patience:
+			return err
+		default:
+			j.say("trying again after: %v", err)
+			alarm.Sleep(ctx, time.Second)
+		}
+	}
+}
+
+// passes reports whether an error is due to a conflict, or to a server that is away.
+func passes(err error) bool {
+	if code := client.Code(err); code != "" {
+		return slices.Contains([]string{sqlerr.CodeRestart, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, "40P01", "55006", "57P01", "57P02", "57P03"}, code)
+	}
+	_, network := errors.AsType[net.Error](err)
+	return network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || pgconn.SafeToRetry(err)
+}
+
+func (j *job) say(format string, args ...any) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	fmt.Fprintf(j.Out, format+"\n", args...)
+	j.saidAt = time.Now()
+}
+
+// progress is say, but only now and then.
+func (j *job) progress(format string, args ...any) {
+	j.mu.Lock()
+	due := time.Since(j.saidAt) > 5*time.Second
+	j.mu.Unlock()
+	if due {
+		j.say("  "+format, args...)
+	}
+}
+
+func (j *job) attempt(ctx context.Context) error {
+	// Replayed rows fire no triggers. The short timeout has autovacuum give way to the fence at once.
+	old, err1 := configure(j.From, formats, map[string]string{"session_replication_role": "replica", "deadlock_timeout": "50ms", "synchronous_commit": "on"})
+	cluster, err2 := configure(j.To, formats)
+	err := errors.Join(err1, err2)
+	if err != nil {
+		return err
+	}
+	if j.old, err = connect(ctx, old); err != nil {
+		return fmt.Errorf("log in to the old server as a superuser: %w", err)
+	}
+	defer j.old.close()
+	if j.cluster, err = connect(ctx, cluster); err != nil {
+		return err
+	}
+	defer j.cluster.close()
+	j.reached = true
+	if err := j.load(ctx); err != nil {
+		return err
+	}
+	if j.state.Phase != unbegun {
+		j.say("%s", j.state.Phase)
+	}
+	err = j.act(ctx)
+	if _, mismatch := errors.AsType[apply.MismatchError](err); mismatch && j.state.Phase == following {
+		return cmp.Or(j.checkSchema(ctx), err)
+	}
+	return err
+}
+
+// load waits for the command's turn, and reads the state.
+func (j *job) load(ctx context.Context) error {
+	const sidesSQL = `SELECT to_regnamespace('sluice') IS NOT NULL, current_setting('server_version_num')::int,
+		coalesce(obj_description(to_regnamespace('sluice_import'), 'pg_namespace'), '')`
+	var isCluster [2]bool
+	var versions [2]int
+	var oldToken string
+	if err := errors.Join(
+		j.old.QueryRow(ctx, "SELECT 'sluice_import_' || oid FROM pg_database, pg_advisory_lock("+lockKey+") WHERE datname = current_database()").Scan(&j.name),
+		j.old.QueryRow(ctx, sidesSQL).Scan(&isCluster[0], &versions[0], &oldToken),
+		j.cluster.QueryRow(ctx, sidesSQL).Scan(&isCluster[1], &versions[1], &j.token),
+	); err != nil {
+		return err
+	}
+	if isCluster[0] || !isCluster[1] || versions[0] < 140000 {
+		return errors.New("--from must be a PostgreSQL 14 or later without a schema named sluice, and --to a cluster")
+	}
+	if j.state = (state{}); j.token == "" {
+		return nil
+	}
+	s := &j.state
+	// The lock waits for a commit that a dead command has left under way.
+	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script, tables FROM sluice_import.state FOR UPDATE").Scan(&s.Phase, &s.Done, &s.Script, &s.Tables)
+	mayLackToken := s.Phase == preparing || s.Phase == returned || j.Action == Finish
+	if err == nil && oldToken != j.token && (oldToken != "" || !mayLackToken) {
+		return errors.New("the cluster has an import from another database")
+	}
+	return err
+}
+
+func (j *job) act(ctx context.Context) error {
+	switch was := j.state.Phase; {
+	case j.Action == Finish:
+		if err := j.old.clean(ctx, j.name); err != nil || was == unbegun {
+			return err
+		}
+		if err := j.cluster.run(ctx, "SELECT sluice.suspend_triggers(false)"); err != nil {
+			return err
+		}
+		return j.cluster.clean(ctx, j.name)
+	case j.followed != unbegun && was != j.followed:
+		j.say("another command has ended the following")
+		return nil
+	case j.Action == Check && was == unbegun:
+		err := j.check(ctx)
+		if err == nil {
+			j.say("there is no obstacle")
+		}
+		return err
+	case j.Action == Check:
+		return j.checkSchema(ctx)
+	case j.Action == Back && was != switched && was != returning && was != returned:
+		return errors.New("there is no switch to undo")
+	case j.Action == Compare && was == unbegun:
+		return errors.New("nothing has been imported")
+	}
+	if err := j.advance(ctx); err != nil {
+		return err
+	}
+	w := way{j.old, j.cluster}
+	switch now := j.state.Phase; {
+	case now == returned && j.Action != Back:
+		return errors.New("the switch has been undone; end this import with --finish")
+	case j.Action == Switch || j.Action == Back:
+		return nil
+	case now == switched:
+		w = way{j.cluster, j.old}
+	}
+	if err := w.leader.unfence(ctx); err != nil { // after a switch that died half way
+		return err
+	}
+	if j.Action == Compare {
+		return j.compare(ctx, w)
+	}
+	return j.keepFollowing(ctx, w)
+}
+
+// advance goes through the phases as far as the Action asks.
+func (j *job) advance(ctx context.Context) error {
+	steps := []struct {
+		from phase
+		run  func(context.Context) error
+		to   phase
+	}{
+		{unbegun, j.begin, preparing},
+		{preparing, j.prepare, defining},
+		{defining, func(ctx context.Context) error { return j.define(ctx, j.state.Script.Before) }, copying},
+		{copying, j.copyRows, building},
+		{building, func(ctx context.Context) error { return j.define(ctx, j.state.Script.After) }, following},
+	}
+	err := j.checkSchema(ctx)
+	for _, step := range steps {
+		if err == nil && j.state.Phase == step.from {
+			if err = step.run(ctx); err == nil {
+				err = j.enter(ctx, step.to, "")
+			}
+		}
+	}
+	if err == nil && j.state.Phase == following && j.Action == Switch {
+		err = j.switchOver(ctx)
+	}
+	if err == nil && j.state.Phase == switched {
+		if err = j.old.stopLeading(ctx, j.name); err == nil && j.Action == Back {
+			err = j.switchBack(ctx)
+		}
+	}
+	if err == nil && j.state.Phase == returning {
+		if err = j.old.unfence(ctx); err == nil {
+			err = j.enter(ctx, returned, "")
+		}
+	}
+	if err == nil && j.state.Phase == returned {
+		err = errors.Join(j.old.clean(ctx, j.name), j.cluster.stopLeading(ctx, j.name))
+	}
+	return err
+}
+
+// enter commits a new phase, together with some other SQL.
+func (j *job) enter(ctx context.Context, p phase, with string) error {
+	err := j.cluster.run(ctx, fmt.Sprintf("UPDATE sluice_import.state SET phase = '%s', done = 0; %s", p, with))
+	if err == nil {
+		j.state.Phase, j.state.Done = p, 0
+		j.say("%s", p)
+	}
+	return err
+}
+
+func (j *job) ownSchema() string {
+	return "CREATE SCHEMA sluice_import; COMMENT ON SCHEMA sluice_import IS '" + j.token + `';
+		CREATE TABLE sluice_import.position (lsn pg_lsn); ALTER TABLE sluice_import.position REPLICA IDENTITY FULL; INSERT INTO sluice_import.position VALUES ('0/0');`
+}
+
+func (j *job) begin(ctx context.Context) error {
+	if err := j.check(ctx); err != nil {
+		return err
+	}
+	j.token = rand.Text()
+	return j.cluster.run(ctx, j.ownSchema()+`CREATE TABLE sluice_import.state (phase text PRIMARY KEY, done int, script json, tables json);
+		INSERT INTO sluice_import.state VALUES ('`+string(preparing)+"', 0, '{}', '[]')")
+}
+
+// prepare reads the old schema, once any change of it would be noticed.
+func (j *job) prepare(ctx context.Context) (err error) {
+	s := &j.state
+	if err = j.old.clean(ctx, j.name); err == nil {
+		err = j.old.run(ctx, j.ownSchema()+watchSQL)
+	}
+	if err == nil {
+		s.Script, err = j.readScript(ctx)
+	}
+	if err == nil {
+		s.Tables, err = j.old.tables(ctx)
+	}
+	if err == nil {
+		err = j.old.publish(ctx, j.name, append([]apply.Table{{Name: "sluice_import.schema_changes"}}, s.Tables...))
+	}
+	if err == nil {
+		_, err = j.cluster.Exec(ctx, "UPDATE sluice_import.state SET script = $1, tables = $2", s.Script, s.Tables)
+	}
+	return err
+}
+
+func (j *job) checkSchema(ctx context.Context) error {
+	if !slices.Contains([]phase{defining, copying, building, following}, j.state.Phase) {
+		return nil
+	}
+	changes, err := j.old.texts(ctx, "TABLE sluice_import.schema_changes LIMIT 1")
+	if len(changes) > 0 {
+		return fmt.Errorf("the old database's schema has changed (%s); end this import with --finish, and begin anew on an empty cluster", changes[0])
+	}
+	return err
+}
+
+func (j *job) keepFollowing(ctx context.Context, w way) error {
+	f, err := j.follow(ctx, w)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	for j.followed = j.state.Phase; ; {
+		for began := time.Now(); err == nil && time.Since(began) < time.Second; {
+			err = f.applyBatch(ctx, noLimit)
+		}
+		var wanted bool
+		var behind int64
+		if err == nil {
+			err = errors.Join(
+				j.old.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))").Scan(&wanted),
+				w.leader.QueryRow(ctx, "SELECT (pg_current_wal_flush_lsn() - $1::text::pg_lsn)::bigint", f.at.String()).Scan(&behind))
+		}
+		if err != nil {
+			return err
+		} else if wanted {
+			return errYielded
+		}
+		j.progress("%d kB behind", behind>>10)
+	}
+}
