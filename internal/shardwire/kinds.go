@@ -95,7 +95,7 @@ const (
 	AnyCode Code = iota
 	// Folds may also leave in a plan a result that can change, so that no plan may be used again.
 	Folds
-	// NoCode runs none at all.
+	// NoCode runs none at all, and begins no subtransaction.
 	NoCode
 )
 

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -133,7 +134,13 @@ func awaitOrEnd(s testcluster.Session, sql string, args ...any) {
 func (s *scene) switchTo(n health.Node) error {
 	dialer := link.NewDialer(cluster.Secret)
 	defer dialer.Close()
-	return shard.Switch(s.t.Context(), dialer, n.Addr)
+	err := shard.Switch(s.t.Context(), dialer, n.Addr)
+	// A primary waits only briefly for its successor, which a busy machine may not run in time. The command then says so.
+	if err != nil && strings.Contains(err.Error(), "became the primary instead") {
+		s.must(cluster.AwaitHealthy(s.t.Context()))
+		err = shard.Switch(s.t.Context(), dialer, n.Addr)
+	}
+	return err
 }
 
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.

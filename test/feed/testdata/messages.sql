@@ -18,6 +18,7 @@ SLOT
 INSERT INTO d SELECT g, g, 'a' FROM generate_series(1, 9) g; INSERT INTO f SELECT k, '1' FROM d; INSERT INTO i TABLE d; INSERT INTO n SELECT k, v FROM d
 SELECT create_distributed_table('d', 'k'); SELECT create_distributed_table('f', 'k'); SELECT create_distributed_table('i', 'k'); SELECT create_reference_table('n')
 UPDATE d SET v = 'b'; UPDATE f SET v = NULL; UPDATE i SET v = 'b'; INSERT INTO n VALUES (0, 'once')
+UPDATE d SET k = k + 20 WHERE k > 5; UPDATE f SET k = k + 20 WHERE k > 5
 UPDATE d SET id = id + k % 2; UPDATE i SET u = -u
 DELETE FROM d WHERE k < 4; DELETE FROM f WHERE k < 4; DELETE FROM i WHERE k < 4
 TRUNCATE d, n
