@@ -42,6 +42,8 @@ var reasons = map[string]string{
 	"defer_closed_constraints":   "SET CONSTRAINTS ALL does as much, and it runs no user's code",
 	"backend_query":              "it is PostgreSQL's current_query",
 	"suspend_triggers":           "it checks for the rights of sluice",
+	"lock_for_insert":            "it checks the token before it locks",
+	"read_stash":                 "it reads only gathered rows, by a name that cannot be guessed",
 	"replicates":                 "pg_roles shows as much",
 	"pg_replication_slots":       "PostgreSQL's view is open too",
 	"pg_publication_tables":      "PostgreSQL's view is open too",

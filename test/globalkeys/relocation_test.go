@@ -70,3 +70,13 @@ func TestTheLimitOnMovedRowsIsForAllShardsTogether(t *testing.T) {
 	s.Fails("54000", fmt.Sprint("UPDATE wide SET club = ", s.clubOn(2)))
 	s.Want("40", "SELECT count(*) FROM wide WHERE club = %d AND length(v) = 1 << 20", s.clubOn(1))
 }
+
+func TestAMovedRowIsHeldToDeferrableKeys(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Gateways: 1}).Session(t, 0)
+	for key, code := range map[string]string{"PRIMARY KEY (k) DEFERRABLE": "23505", "UNIQUE (k, v) INITIALLY DEFERRED": "23505", "EXCLUDE (k WITH =) DEFERRABLE": "23P01"} {
+		s.RunEach("CREATE TABLE deferring (k int, v int, "+key+")", "INSERT INTO deferring SELECT generate_series(1, 8), 0", "SELECT create_distributed_table('deferring', 'k')")
+		s.Fails(code, "UPDATE deferring SET k = "+s.Run("SELECT min(k) FROM deferring WHERE sluice.shard_of(k) <> sluice.shard_of(1)")+" WHERE k = 1")
+		s.Want("8", "UPDATE deferring SET k = 9 - k; SELECT count(DISTINCT k) FROM deferring")
+		s.Run("DROP TABLE deferring")
+	}
+}

@@ -34,6 +34,11 @@ func newWard(s testcluster.Session) ward {
 	w := ward{s, strings.NewReplacer(names...)}
 	w.Run(w.sql(`CREATE TABLE :t (k int, id int, badge int UNIQUE, on_call boolean DEFAULT true, PRIMARY KEY (k, id));
 		SELECT create_distributed_table(':t', 'k');
+		CREATE TABLE :t_shifts (k int, id int, PRIMARY KEY (k, id));
+		SELECT create_distributed_table(':t_shifts', 'k');
+		ALTER TABLE :t_shifts ADD FOREIGN KEY (k, id) REFERENCES :t;
+		CREATE FUNCTION :t_add(key int) RETURNS boolean LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO :t_shifts VALUES (key, 1); RAISE no_data_found; EXCEPTION WHEN no_data_found THEN RETURN true; END';
 		CREATE FUNCTION :t_count(key int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM :t WHERE k = key AND on_call); END'`))
 	w.Run(w.sql("INSERT INTO :t SELECT k, id, n * 10 + id FROM unnest(ARRAY[:a, :b, :c]) WITH ORDINALITY u (k, n), generate_series(1, 2) id"))
 	return w

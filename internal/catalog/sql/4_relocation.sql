@@ -176,6 +176,11 @@ BEGIN
   END IF;
   -- An upgrade concerns all tables.
   touched := sluice.locked() || ARRAY(SELECT objoid FROM pg_seclabel WHERE (SELECT sluice.wrote('{}')) OR sluice.is_own(tableoid, ctid, xmin));
+  -- A deferrable key is checked by a trigger, which must fire for an arriving row too.
+  WITH rechecks AS (
+    UPDATE pg_trigger SET tgenabled = 'A' WHERE tgrelid = ANY (touched) AND tgfoid = 'unique_key_recheck'::regproc AND tgenabled = 'O'
+      AND tgrelid IN (SELECT relation FROM sluice.shard_keys) RETURNING tgrelid)
+  UPDATE pg_class SET relname = relname WHERE oid = ANY (ARRAY(TABLE rechecks));
   FOR t IN WITH leaves AS MATERIALIZED (
       SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19) AS unnamed
       FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r' WHERE relation = ANY (touched)

@@ -32,15 +32,26 @@ func (a *Attempt) needsSerialSnapshot(b *Batch) bool {
 	})
 }
 
-// noteRejected counts the error of a write as a read, since a savepoint lets the client act on it.
-func (a *Attempt) noteRejected(c *Call) {
+// noteUndone counts a write as a read if a savepoint or a handler may undo it. Its locks go then, but its success or error can be acted on.
+func (a *Attempt) noteUndone(c *Call, failed bool) {
 	for i := range c.request.Statements {
-		if s := &c.request.Statements[i]; s.Changes() {
-			access := s.Access
-			access.Reads = access.Reads.With(access.Writes).With(access.Refers)
-			a.view.see(c.shard, access)
+		s := &c.request.Statements[i]
+		mayCatch := !s.Access.NoCode() && !s.Blind() && !s.Pins()
+		if !s.MayLockRows() || !failed && !mayCatch && len(a.savepoints.open) == 0 {
+			continue
 		}
+		access := s.Access
+		access.Reads = access.Reads.With(access.Writes).With(access.Refers)
+		if access.Refers != "" || access.Waits.Has(shardwire.Probes) {
+			access.Grip = 0
+		}
+		a.view.see(c.shard, access)
 	}
+}
+
+// mayUndo reports whether noteUndone may make reads of a wave's exempt statements, which then need the snapshot.
+func (a *Attempt) mayUndo(r *Run) bool {
+	return len(a.savepoints.open) > 0 && a.options.Serializable && slices.ContainsFunc(r.statements(), func(s Statement) bool { return s.MayLockRows() })
 }
 
 func (a *Attempt) certification(shard int, at timestamp.Timestamp) shardwire.View {

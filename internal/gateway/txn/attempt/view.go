@@ -162,7 +162,7 @@ func (a *Attempt) chooseSight(r *Run) error {
 	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
 	// After advisory locks alone, only a habit is reason to put the snapshot off further.
 	advised := !a.view.unseeing && !r.Statements[w.from].onlyLocks() && slices.ContainsFunc(a.streams, a.mayRestart)
-	if exempt && a.view.postponed() && !a.pinsInParallel(r) && !advised {
+	if exempt && a.view.postponed() && !a.pinsInParallel(r) && !advised && !a.mayUndo(r) {
 		w.sight = unneeded
 		return nil
 	}
@@ -362,8 +362,8 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	if done.Failure != shardwire.StaleSchema && (mayMove || a.options.Serializable) {
 		v.note(c, done.Missed)
 	}
-	if done.Failure == shardwire.Failed && a.options.Serializable {
-		a.noteRejected(c)
+	if done.Failure != shardwire.StaleSchema && a.options.Serializable {
+		a.noteUndone(c, done.Failure == shardwire.Failed)
 	}
 }
 
