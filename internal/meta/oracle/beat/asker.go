@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxOpen beats are under way at once, so that on a slow network a request waits little for the next.
-	maxOpen = 4
+	maxOpen = 16
 	// minSpacing parts them where a trip is short. There the next mostly leaves when the last has come back.
 	minSpacing = 500 * time.Microsecond
 	// A beat that is patience later than usual goes to every node, and again after each retry.
