@@ -55,8 +55,7 @@ func guestTime() (total time.Duration) {
 		if !g.called.Swap(false) && g.place.Load() != nil {
 			continue // work that lasts is set free, so this one is idle
 		}
-		// This is the clock that clock_getcpuclockid gives.
-		if ran, ok := cpuTime(^int32(g.pid)<<3 | 2); ok {
+		if ran, ok := TimeOf(g.pid); ok {
 			total += ran - g.ran
 			g.ran = ran
 		}

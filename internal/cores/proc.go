@@ -86,6 +86,9 @@ func (k *kernelTimes) listThreads() {
 	})
 }
 
+// TimeOf returns the processor time that a process has used, by the clock that clock_getcpuclockid gives.
+func TimeOf(pid int) (time.Duration, bool) { return cpuTime(^int32(pid)<<3 | 2) }
+
 // cpuTime reads a process's clock, and reports whether it could.
 func cpuTime(clock int32) (time.Duration, bool) {
 	var t unix.Timespec

@@ -61,13 +61,18 @@ func (b *branch) start() {
 
 // work implements task: it runs the Job, and tells the core.
 func (b *branch) work() {
+	var timed, quick, lingered bool
 	t, job, result := b.t, &b.Job, &b.Result
 	if job.End == core.ReadOutcome {
 		b.readOutcome()
 	} else if result.Failure = b.getBackend(); result.Failure == nil {
 		started := time.Now() // or no read would seem quick while there is a queue, which only lanes can clear
+		watch := b.watchRead()
 		b.runPipeline()
 		result.Took = time.Since(started)
+		if timed = watch != nil; timed {
+			quick, lingered = !watch.Exceeds(quickTime), watch.Exceeds(rescueAfter)
+		}
 	}
 	b.completeResult()
 	t.examiner.noteTop(uint32(result.Xid))
@@ -87,8 +92,8 @@ func (b *branch) work() {
 	if job.Begin == core.BeginBare {
 		t.bare--
 	}
-	if job.Begin == core.BeginImported && result.Failure == nil {
-		t.lanes.learn(b, result.Took)
+	if timed && result.Failure == nil {
+		t.lanes.learn(b, quick, lingered)
 	}
 	if b.closed && b.backend != nil { // the term has ended
 		b.backend.Close()

@@ -12,10 +12,12 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // A lane runs the quick reads of many sessions in one write to one backend, since waking a backend costs
 // more than a point read. It handles only success: a read that fails, grows or lingers goes back to the core.
+// Reads that only wait for a processor must stay, since on their own they would need several times as much of it.
 const (
 	maxBatch = 64
 	// A lane takes another backend for each queuePerWorker reads that wait, or when none has left for stuckAfter.
@@ -64,6 +66,7 @@ type batch struct {
 	requests []*shardwire.Request
 	started  time.Time
 	backend  *pool.Backend
+	watch    strain.Stopwatch // of that backend
 	rows     []byte
 	ends     []int // of each read's rows
 }
@@ -92,15 +95,20 @@ func (l *lanes) admits(b *branch, r *shardwire.Request) bool {
 	return b.quickness != nil
 }
 
-// learn notes how a read did on its own.
-func (l *lanes) learn(b *branch, took time.Duration) {
-	if !laneWorthy(b.Request) {
-		return
+// watchRead times a Job that may show its statement to be quick. It returns nil for any other.
+func (b *branch) watchRead() *strain.Stopwatch {
+	if b.Job.Begin != core.BeginImported || !laneWorthy(b.Request) {
+		return nil
 	}
+	return new(strain.Watch(b.backend.PID(), strain.Now()))
+}
+
+// learn notes how a read did on its own.
+func (l *lanes) learn(b *branch, quick, lingered bool) {
 	switch sql := b.Request.Statements[0].SQL; {
-	case b.credit != shardwire.Window || len(b.rows.bytes) > quickBytes || took > rescueAfter:
+	case b.credit != shardwire.Window || len(b.rows.bytes) > quickBytes || lingered:
 		delete(l.quickness, sql)
-	case took < quickTime && l.quickness[sql] == nil:
+	case quick && l.quickness[sql] == nil:
 		if len(l.quickness) >= maxQuickTexts {
 			clear(l.quickness)
 		}
@@ -188,9 +196,10 @@ func (t *term) laneBackend(key laneKey) *pool.Backend {
 
 // run reports whether the backend can take another batch.
 func (w *batch) run(t *term, backend *pool.Backend) bool {
+	watch := strain.Watch(backend.PID(), strain.Now())
 	t.mu.Lock()
 	handedBack := len(w.reads) == 0
-	w.backend = backend
+	w.backend, w.watch = backend, watch
 	t.mu.Unlock()
 	if handedBack {
 		return true
@@ -257,6 +266,7 @@ func (w *batch) collect(backend *pool.Backend) bool {
 // answer gives the core the batch's results. It needs t.mu.
 func (l *lane) answer(w *batch) {
 	t, took := l.t, time.Since(w.started)
+	quick := len(w.ends) > 0 && !w.watch.Exceeds(quickTime*time.Duration(len(w.ends)))
 	w.backend = nil
 	t.lanes.reads += uint64(len(w.reads))
 	t.lanes.batches++
@@ -266,7 +276,7 @@ func (l *lane) answer(w *batch) {
 	start := 0
 	for i, b := range w.reads {
 		*b.quickness--
-		if took < quickTime*time.Duration(len(w.ends)) {
+		if quick {
 			*b.quickness = quickRuns
 		}
 		b.lane, b.batch, b.Result.Took = nil, nil, took
@@ -289,7 +299,7 @@ func (t *term) rescue(b *branch) {
 	if w == nil && time.Since(l.moved) > stuckAfter && t.ctx.Err() == nil {
 		l.addWorker()
 	}
-	if w == nil || time.Since(w.started) < rescueAfter {
+	if w == nil || time.Since(w.started) < rescueAfter || w.backend != nil && !w.watch.Exceeds(rescueAfter) {
 		return
 	}
 	for _, read := range w.reads {
