@@ -24,3 +24,9 @@ A slot begins silently at its own confirmed position, if that is later than the 
 ## Left out
 
 A copy that is cut short starts over, since its snapshot is gone. Keeping finished tables would leave them at different moments, and foreign keys could then be validated only after catching up, which needs the indexes first.
+
+## Seen
+
+One run on a crowded machine, with four unreplicated shards: a marketplace's schema with global and foreign keys, and pgbench's at scale 10, under 500 transactions a second. The 1.16 million rows of 20 tables took about a second, and the 229 statements of the schema 41 s. Writes were stopped for 0.5 s. Switching back stopped them for 4.7 s, since on the cluster each table's trigger is a DDL transaction. Creating those triggers ahead, and only replacing their function in the pause, should mend that. 10 GB has not been tried.
+
+The first version read each key column from a map in a loop of its own, so the columns' arrays were in different orders. Only a table with a key of several columns showed it.
