@@ -47,16 +47,7 @@ func TestFailoverBesideALaggardTakesNoCopy(t *testing.T) {
 func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
 	s := newScene(t)
 	postgres, slow, replay := directly(t, s.primary), directly(t, s.second), processes(s.second, "startup")
-	ctx, cancel := context.WithCancel(t.Context())
-	var slowing sync.WaitGroup
-	slowing.Go(func() {
-		for ctx.Err() == nil {
-			_ = local.Signal(syscall.SIGSTOP, replay...)
-			alarm.Sleep(ctx, 100*time.Millisecond)
-			_ = local.Signal(syscall.SIGCONT, replay...)
-			alarm.Sleep(ctx, 5*time.Millisecond)
-		}
-	})
+	restore := slowDown(t, replay)
 	const allowed, most = 160, 1500 // MiB
 	postgres.Run("BEGIN")
 	postgres.Run(fill, 200)
@@ -67,10 +58,27 @@ func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
 		t.Logf("%d MiB behind", behind)
 	}
 	postgres.Run("COMMIT")
-	cancel()
-	slowing.Wait()
+	restore()
 	if behind > allowed {
 		t.Error("the writer was not held")
 	}
 	s.check()
+}
+
+// slowDown lets processes run for a twentieth of the time.
+func slowDown(t testing.TB, pids []int) (restore func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var slowing sync.WaitGroup
+	slowing.Go(func() {
+		for ctx.Err() == nil {
+			_ = local.Signal(syscall.SIGSTOP, pids...)
+			alarm.Sleep(ctx, 100*time.Millisecond)
+			_ = local.Signal(syscall.SIGCONT, pids...)
+			alarm.Sleep(ctx, 5*time.Millisecond)
+		}
+	})
+	return func() {
+		cancel()
+		slowing.Wait()
+	}
 }
