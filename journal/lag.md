@@ -69,6 +69,10 @@ That makes a member report twice in a term, and it may have won by its first rep
 
 With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on busy cores, when 56 MiB had been read. At first it took 44 s, although the shard had long served: `up` waited for every member, and now leaves out one that reads.
 
+## By size
+
+`BenchmarkLargeShard` found nothing more that grows between 1 and 10 GB; the manual has its [figures](../docs/failover.md#how-long-it-takes). The files were in memory, so a real disk's cold reads and syncs are not in them. At 10 GB the three rounds with a slow standby took minutes while the shard served. We did not find out whether that was the update or the former primary's return.
+
 ## What is left
 
 - With another member down, the former primary is needed for every commit, and the shard waits for its reading.
@@ -91,7 +95,9 @@ A standby that only just kept up with short transactions stayed 64 MB behind, so
 | Forgive the lag that is there when a bulk write begins | The same, if it pauses between batches. |
 | **A credit for all bulk writers together** | Chosen. The second 32 MB of lag are drawn from it, and half of the standby's progress refills it. |
 
-PostgreSQL does not say who wrote what, so the writers are charged with the log's growth while any exists, except during the holds that wait for credit. We first spared them the growth during every hold. But a writer runs for a moment between two holds, and behind a slow link that was all it wrote: the simulation ended 93 MB behind.
+PostgreSQL does not say who wrote what, so the writers are charged with the log's growth while any exists, except while they wait for credit and use next to no processor time. We first spared them the growth during every hold. But a writer runs for a moment between two holds, and behind a slow link that was all it wrote: the simulation ended 93 MB behind.
+
+Then the test failed again, under a load of 160: the lag grew to 1 GB, and another client's commit waited 17 s. We found two causes by reading. A node that woke late let the writer run, three such seconds counted as "outrun", and that verdict freed the writer for good. It now rests only on growth that the writers were not charged with. And a writer that got no processor within 2 ms of a hold was held again, with any lock that it had. The node now waits while it is runnable.
 
 The price: while short transactions take over half of a standby's speed, a long bulk write makes its lag grow.
 

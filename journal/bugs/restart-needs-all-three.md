@@ -13,4 +13,6 @@ Two narrower cases could be told apart. Neither was built, since a mistake there
 | One meta node has long been down when a second restarts | Remove a long absent voter, so that the survivor is known to hold every write and may found anew | A paused node that returns could not vote at once. And a founding by two would race with one by all three. |
 | The primary's disk hangs, and its node lives | Let it report what it has acknowledged, from memory | A new kind of vote in the election. While the other standby is down, it would gain nothing: no commit could reach two disks. |
 
+A floor for meta nodes is possible without a hook in etcd, and was not built. The store would answer a write, or a read that shows it, only once two nodes have noted its Raft position in their machines' memory. Two nodes that have both kept their records could then found from a log that reaches both. But any two pairs share a node, so founding would need a ballot of its own, and each write a further round trip.
+
 **Tests.** `TestOneOfTwoNodesThatWereDownReturns` in `test/meta`, and `TestShardWithOneMemberDownAndOneRestarted` in `test/failover`.

@@ -196,9 +196,11 @@ func (p *process) partFrozen() bool {
 	return p.frozen() || isFrozen(state.startupPID) || isFrozen(state.receiverPID)
 }
 
-func isFrozen(pid int) bool {
+func isFrozen(pid int) bool { return hasState(pid, "T") }
+
+func hasState(pid int, letter string) bool {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	return bytes.Contains(stat, []byte(") T "))
+	return bytes.Contains(stat, []byte(") "+letter+" "))
 }
 
 // Stop returns once no process of PostgreSQL is left. It allows a clean

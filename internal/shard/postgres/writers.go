@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -22,6 +23,9 @@ import (
 // that has written, which has used bulkTime of a processor while the log grew fast. It is held by a signal. It may have
 // one of PostgreSQL's short locks then, so a hold is brief, and the next comes only once it has run again.
 const bulkTime = 5 * time.Millisecond
+
+// runningTime is more than a writer gets between two holds, unless the node wakes late.
+const runningTime = 2 * time.Millisecond
 
 var heldSeconds = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_member_paced_seconds_total", Help: "The time for which bulk writers have waited for the standbys."})
 
@@ -31,39 +35,42 @@ type writer struct {
 	xid string
 }
 
-// writers has the processor time that each had used when it was first seen.
-type writers map[writer]time.Duration
+// writers has the processor time that each had used when it was first and last seen.
+type writers map[writer]struct{ first, last time.Duration }
 
 const listWriters = `SELECT pg_current_wal_insert_lsn(), string_agg(pid || ':' || xid, ' ') FROM (
 	SELECT pid, backend_xid::text FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL
 	UNION ALL SELECT pid, 'vacuum' FROM pg_stat_get_progress_info('VACUUM')) writers (pid, xid)`
 
 // FindWriters implements replicate.Primary.
-func (l *termLog) FindWriters(ctx context.Context) (end wal.LSN, inBulk bool, err error) {
+func (l *termLog) FindWriters(ctx context.Context) (end wal.LSN, did replicate.Writers, err error) {
 	row, err := l.looker.query(ctx, l.term, listWriters)
 	if err != nil {
-		return 0, false, err
+		return 0, did, err
 	}
 	before, found := l.lastWriters(), writers{}
 	for field := range strings.FieldsSeq(row[1]) {
 		pid, xid, _ := strings.Cut(field, ":")
 		w := writer{xid: xid}
 		w.pid, _ = strconv.Atoi(pid)
-		if first, known := before[w]; known {
-			found[w], inBulk = first, inBulk || w.isBulk(first)
-		} else if used, err := processorTime(w.pid); err == nil {
-			found[w] = used
+		now, err := processorTime(w.pid)
+		used, known := before[w]
+		switch isBulk := now >= used.first+bulkTime; {
+		case err != nil:
+			continue
+		case !known:
+			used.first = now
+		case isBulk && now >= used.last+runningTime:
+			did = replicate.WritersRunning
+		case isBulk:
+			did = max(did, replicate.WritersWaiting)
 		}
+		used.last = now
+		found[w] = used
 	}
 	l.writers.Store(&found)
 	end, err = wal.ParseLSN(row[0])
-	return end, inBulk, err
-}
-
-// isBulk takes the processor time that it had used at first.
-func (w writer) isBulk(first time.Duration) bool {
-	used, err := processorTime(w.pid)
-	return err == nil && used >= first+bulkTime
+	return end, did, err
 }
 
 func (l *termLog) lastWriters() writers { return *cmp.Or(l.writers.Load(), new(writers)) }
@@ -71,8 +78,8 @@ func (l *termLog) lastWriters() writers { return *cmp.Or(l.writers.Load(), new(w
 // HoldWriters implements replicate.Primary.
 func (l *termLog) HoldWriters(ctx context.Context, d time.Duration) bool {
 	held := map[*os.Process]time.Duration{}
-	for w, first := range l.lastWriters() {
-		if !w.isBulk(first) {
+	for w, used := range l.lastWriters() {
+		if now, err := processorTime(w.pid); err != nil || now < used.first+bulkTime {
 			continue
 		}
 		if process, err := os.FindProcess(w.pid); err == nil {
@@ -96,12 +103,12 @@ func (l *termLog) HoldWriters(ctx context.Context, d time.Duration) bool {
 	return true
 }
 
-// awaitTurns waits until each process has used more than it had, or seems to wait for something else.
+// awaitTurns waits until each process has used more than it had, or waits for something other than a processor.
 func awaitTurns(ctx context.Context, had map[*os.Process]time.Duration) {
-	const turn, tries = 200 * time.Microsecond, 10
+	const turn, tries, mostTries = 200 * time.Microsecond, 10, 1000
 	tried := 0
 	for process, before := range had {
-		for ; tried < tries; tried++ {
+		for ; tried < tries || tried < mostTries && hasState(process.Pid, "R"); tried++ {
 			if used, err := processorTime(process.Pid); err != nil || used >= before+turn {
 				break
 			}

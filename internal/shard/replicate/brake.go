@@ -57,6 +57,8 @@ type follower struct {
 	checked  sample
 	replayed wal.LSN
 	losing   int
+	// added is what bulk writers have been charged with since then.
+	added wal.LSN
 }
 
 // limit returns how far the log may reach now. It ends at end, and bulk writers have added so much since the last call.
@@ -72,6 +74,7 @@ func (b *brake) limit(now time.Duration, s *schedule, end, added wal.LSN) wal.LS
 	limit := s.durable + leastBacklog + wal.LSN(share*float64(s.durable-b.recent[0].lsn))
 	for i, k := range s.standbys {
 		f := &b.standbys[i]
+		f.added += added
 		if f.awaited = f.follows(now, k, s.flushed); f.awaited {
 			limit = min(limit, f.limit(end, added))
 		}
@@ -115,7 +118,7 @@ func (f *follower) limit(end, added wal.LSN) wal.LSN {
 	return max(free, min(end-1, free+mostCredit/2)) // holds grow longer only beyond that
 }
 
-// isOutrun reports whether the standby's lag grows by more than the bulk writers' share. Holds would then only starve
+// isOutrun reports whether the standby's lag would grow without bulk writers too. Holds would then only starve
 // the writers, for as long as the load lasts. That verdict stands until it has caught up.
 func (f *follower) isOutrun(now time.Duration, flushed wal.LSN) bool {
 	lag := flushed - f.Replayed
@@ -124,12 +127,12 @@ func (f *follower) isOutrun(now time.Duration, flushed wal.LSN) bool {
 	}
 	if now >= f.checked.at+time.Second {
 		gained := f.Replayed - min(f.replayed, f.Replayed)
-		if isLosing := lag > f.slack+mostCredit+firmExcess && flushed-f.checked.lsn > gained+gained/2+gained/8; isLosing {
+		if isLosing := lag > f.slack+mostCredit+firmExcess && flushed-f.checked.lsn > f.added+gained+gained/8; isLosing {
 			f.losing++
 		} else if f.losing < losingSeconds {
 			f.losing = 0
 		}
-		f.checked, f.replayed = sample{now, flushed}, f.Replayed
+		f.checked, f.replayed, f.added = sample{now, flushed}, f.Replayed, 0
 	}
 	return f.losing >= losingSeconds
 }

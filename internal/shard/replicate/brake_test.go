@@ -21,6 +21,8 @@ type bulk struct {
 	others wal.LSN
 	added  wal.LSN
 	rates  [members]wal.LSN
+	// late says that the node does not get to hold the writer.
+	late bool
 }
 
 func newBulk(speed, first, second wal.LSN) *bulk {
@@ -39,7 +41,9 @@ func (b *bulk) run(d time.Duration) (written, backlog wal.LSN) {
 	const moment = 500 * time.Microsecond
 	for end := b.now + d; b.now < end; {
 		running, hold := lookTime, holdFor(b.flushed, b.limit(b.now, &b.schedule, b.flushed, b.added))
-		if hold > 0 {
+		if b.late {
+			hold = 0
+		} else if hold > 0 {
 			running = moment
 		}
 		if b.added = during(running, b.speed) + during(running+hold, b.others); b.speed == 0 || hold > 0 && b.isInDebt() {
@@ -128,5 +132,16 @@ func TestLagIsTheAgeOfTheOldestWALThatIsNotReplayed(t *testing.T) {
 	}
 	if b.note(10*time.Second, 900, 900); b.age(time.Hour) != 0 {
 		t.Errorf("caught up: %v", b.age(time.Hour))
+	}
+}
+
+func TestWriterThatALateNodeLetGoIsHeldAgain(t *testing.T) {
+	b := newBulk(100*megabyte, 400*megabyte, 20*megabyte)
+	b.run(5 * time.Second)
+	b.late = true
+	b.run(5 * time.Second)
+	b.late = false
+	if b.run(2 * time.Minute); b.lag(2) > replayLag+20*megabyte {
+		t.Errorf("the standby is %d MB behind", b.lag(2)/megabyte)
 	}
 }

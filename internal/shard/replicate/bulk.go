@@ -74,14 +74,13 @@ func (s *Stream) watchBulk(b *brake) {
 	var before wal.LSN
 	for calm := 0; calm < calmLooks && ctx.Err() == nil; calm++ {
 		end := wal.LSN(seen.end.Load())
-		limit, flushed := s.limit(b, end, wal.LSN(seen.added.Swap(0)))
+		limit, flushed := s.limit(b, end, seen.take(b.isInDebt()))
 		end = max(end, flushed)
 		// Each flush costs every member a sync, so it waits until the writer has used half of its room.
 		if end >= flushed+max(bulkBytes, (limit-min(limit, flushed))/2) {
 			s.change(func() { s.flushesAsked++ })
 		}
 		hold := holdFor(end, limit)
-		seen.setDebt(hold > 0 && b.isInDebt())
 		held := hold > 0 && s.config.Primary.HoldWriters(ctx, hold)
 		if held || end >= before+bulkBytes {
 			calm = 0
@@ -92,37 +91,43 @@ func (s *Stream) watchBulk(b *brake) {
 	}
 }
 
+// Writers is what bulk writers have done between two looks.
+type Writers byte
+
+// They are Waiting if they have had a processor for no more than a moment.
+const (
+	NoWriters Writers = iota
+	WritersWaiting
+	WritersRunning
+)
+
 // sighting is what the looks at the writers have found.
 type sighting struct {
-	// end is the log's. added is its growth while there were bulk writers, unless they were held for a debt throughout.
-	end, added atomic.Uint64
-	// phase is odd while they are held so, and rises at each change.
-	phase atomic.Uint64
+	// end is the log's. grown has its growth, by what they did meanwhile.
+	end   atomic.Uint64
+	grown [WritersRunning + 1]atomic.Uint64
 }
 
-func (s *sighting) setDebt(holds bool) {
-	if held := s.phase.Load()%2 == 1; held != holds {
-		s.phase.Add(1)
+// take returns the growth that bulk writers are charged with. While they wait for credit, that of others must not add to their debt.
+func (s *sighting) take(inDebt bool) wal.LSN {
+	running, waiting := s.grown[WritersRunning].Swap(0), s.grown[WritersWaiting].Swap(0)
+	if inDebt {
+		return wal.LSN(running)
 	}
+	return wal.LSN(running + waiting)
 }
 
 // lookAtWriters keeps seen current until ctx ends or a look fails.
 func (s *Stream) lookAtWriters(ctx context.Context, seen *sighting) {
-	var phaseBefore uint64
-	wasBulk := false
 	for again := true; again; again = alarm.Sleep(ctx, lookTime) {
-		phase := seen.phase.Load()
 		// A query that was cut short would cost the connection.
-		end, isBulk, err := s.config.Primary.FindWriters(s.ctx)
+		end, writers, err := s.config.Primary.FindWriters(s.ctx)
 		if err != nil {
 			slog.Debug("cannot look for bulk writers", "error", err)
 			return
 		}
-		before := seen.end.Swap(uint64(end))
-		stayedHeld := phaseBefore%2 == 1 && seen.phase.Load() == phaseBefore
-		if before != 0 && (isBulk || wasBulk) && !stayedHeld {
-			seen.added.Add(uint64(end) - before)
+		if before := seen.end.Swap(uint64(end)); before != 0 {
+			seen.grown[writers].Add(uint64(end) - before)
 		}
-		phaseBefore, wasBulk = phase, isBulk
 	}
 }

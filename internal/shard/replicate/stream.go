@@ -32,8 +32,8 @@ type Primary interface {
 	Abandon(ctx context.Context, member int, before wal.LSN) error
 	// Keep holds on to the WAL from a position on, also for later terms.
 	Keep(ctx context.Context, from wal.LSN) error
-	// FindWriters returns the end of the log, flushed or not, and notes who may be writing it. It reports whether any does so in bulk.
-	FindWriters(context.Context) (end wal.LSN, inBulk bool, _ error)
+	// FindWriters returns the end of the log, flushed or not, and notes who may be writing it.
+	FindWriters(context.Context) (wal.LSN, Writers, error)
 	// HoldWriters keeps those that write in bulk from running for a time, and reports whether there were any.
 	HoldWriters(context.Context, time.Duration) bool
 	// Needs is that of a wal.Log.
