@@ -67,6 +67,8 @@ var marketStatements = []string{
 	"SELECT b.id, x.id FROM buyers b JOIN (SELECT s.listing, l.id FROM sales s LEFT JOIN listings l ON l.id = s.listing AND price < 5) x ON x.listing = b.id",
 	"SELECT d, count(id) FROM generate_series(timestamp '2024-03-01', '2024-03-07', '1 day') d LEFT JOIN sales ON at >= d AND d + '1 day' > at GROUP BY d",
 	"SELECT * FROM sold WHERE id = 5",
+	"SELECT seat, count(*) FROM sold WHERE paid > 5 GROUP BY 1",
+	"SELECT to_jsonb(sold) FROM sold",
 	"SELECT s.id, o.seat FROM sales s LEFT JOIN offers o ON o.id = s.listing WHERE s.paid = 10",
 	"SELECT * FROM sold\nORDER BY id DESC LIMIT 25 OFFSET 10",
 	"SELECT * FROM sales s LEFT JOIN listings l ON l.id = s.listing\nORDER BY s.id, s.buyer, l.seat LIMIT 25",

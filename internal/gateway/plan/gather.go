@@ -274,9 +274,7 @@ func (b *builder) replaceTable(p place, table *scope.Source) error {
 	if err != nil {
 		return err
 	}
-	for _, filter := range b.applied(bound, table) {
-		filter.Remove()
-	}
+	b.spare(bound, table).Remove()
 	if key := p.partition.KeyOf(table); key != nil {
 		if i := slices.IndexFunc(in.columns, func(c Column) bool { return c.Name == table.NameOf(key) }); i >= 0 {
 			p.shares.add(in, i, key.Type, p.partition.Moves(table))
@@ -293,7 +291,7 @@ func (b *builder) putInPlace(table *scope.Source, in input) {
 // rowsOf returns a query for the columns that the statement needs of a table, in the rows that pass its filters.
 func (b *builder) rowsOf(bound *scope.Statement, table *scope.Source) *pg.SelectStmt {
 	rows := tree.Query(nil, tree.Clone(table.Node))
-	for _, field := range bound.Needed(table, b.applied(bound, table)) {
+	for _, field := range bound.Needed(table, b.spare(bound, table)) {
 		rows.TargetList = append(rows.TargetList, tree.Target("", tree.Ref(table.Name, field.Name)))
 	}
 	if table.Open {
@@ -303,12 +301,12 @@ func (b *builder) rowsOf(bound *scope.Statement, table *scope.Source) *pg.Select
 	return rows
 }
 
-// applied returns the filters that gathered rows need not pass again. Among few rows that would save nothing.
-func (b *builder) applied(bound *scope.Statement, table *scope.Source) []scope.Filter {
+// spare returns what need not be done with a gathered table. Among few rows that would save nothing.
+func (b *builder) spare(bound *scope.Statement, table *scope.Source) scope.Spare {
 	if b.caller.Method != Sized {
-		return nil
+		return scope.Spare{}
 	}
-	return b.filters(bound, table)
+	return bound.Spare(table, b.filters(bound, table))
 }
 
 // dropRepeats has each shard give its distinct rows, if only their existence counts and that halves them.
@@ -318,7 +316,7 @@ func (b *builder) dropRepeats(bound *scope.Statement, table *scope.Source, rows 
 		return !isInteger(f.Column.Type.OID) && !slices.Contains([]uint32{pgtype.UUIDOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.DateOID}, f.Column.Type.OID)
 	}
 	if b.caller.Method != Sized || !isSemiJoin(table.Query) || rows.TargetList == nil || table.Open || !b.traits(table.Query.Select).silent() ||
-		slices.ContainsFunc(bound.Needed(table, b.applied(bound, table)), inexact) {
+		slices.ContainsFunc(bound.Needed(table, b.spare(bound, table)), inexact) {
 		return
 	}
 	all := b.estimate(table, rows)

@@ -61,6 +61,8 @@ func (b *builder) priceOf(p place, reductions map[*scope.Source]reduction) (pric
 	for _, table := range p.bound.Tables {
 		switch r := reductions[table]; {
 		case b.has(p, table):
+		case slices.ContainsFunc(p.partition.Moved, func(c *scope.Column) bool { return table.Query.Within(c.Source.Subquery) }):
+			price += r.price + 2.5*r.weight() // the subquery may move them itself
 		case p.partition.KeyOf(table) != nil:
 			price += r.price + 2*r.weight()
 		case table.Kind() != catalog.Reference:

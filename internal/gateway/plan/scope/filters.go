@@ -174,32 +174,3 @@ func (s *Statement) seriesOf(q *Query, expr *pg.Node) (series *Source) {
 	}
 	return series
 }
-
-// Needed returns the fields that the statement uses of a table, other than in the Direct ones among some of its filters.
-func (s *Statement) Needed(table *Source, applied []Filter) (fields []Field) {
-	uses := map[*Column]int{}
-	for _, f := range applied {
-		if f.Direct() && !table.Query.Unsure {
-			tree.Each(f.whole.Expr, func(ref *pg.ColumnRef) { uses[s.Columns[ref]]-- })
-		}
-	}
-	for _, c := range s.Columns {
-		if _, filtered := uses[c]; filtered {
-			uses[c]++
-		}
-	}
-	for _, field := range table.Fields {
-		if others, filtered := uses[field.Column]; field.Column.Used && (!filtered || others > 0 || field.Column.inRow) {
-			fields = append(fields, field)
-		}
-	}
-	return fields
-}
-
-// Remove takes a Direct filter's condition out of the tree, once it has been applied. The model keeps it.
-func (f Filter) Remove() {
-	if f.Direct() {
-		node := f.whole.Expr
-		f.whole.Expr, node.Node = tree.Detach(node), tree.Expr("true").Node
-	}
-}

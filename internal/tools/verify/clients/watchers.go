@@ -127,8 +127,7 @@ func (l *Load) readExport(conn *client.Conn, form client.ExportForm, t *history.
 	s := history.Statement{Sent: t.Start, Expected: l.exportGenerations() * l.width}
 	from := max(t.Generation+1-l.exportGenerations(), 0) * l.width
 	seen := drive.NewBitmap(s.Expected)
-	query := fmt.Sprintf("SELECT %s, repeat('.', %d) FROM verify_cells WHERE id >= %d AND id < %d", cellColumns, exportPadding, from, from+s.Expected)
-	err := conn.Export(form, query, "id", func(row client.Row) error {
+	err := conn.Export(form, exportQuery(from, from+s.Expected, t.N%joinedExports == 0), "id", func(row client.Row) error {
 		if s.Rows == 0 {
 			s.Answered = l.Now()
 		}
@@ -149,4 +148,17 @@ func (l *Load) readExport(conn *client.Conn, form client.ExportForm, t *history.
 		return nil
 	})
 	return s, err
+}
+
+// One in joinedExports is a join, which moves movedPadding of each row between shards: enough to spill.
+const joinedExports, movedPadding = 3, 50
+
+func exportQuery(from, to int64, joined bool) string {
+	cells := fmt.Sprintf("verify_cells WHERE id >= %d AND id < %d", from, to)
+	if !joined {
+		return fmt.Sprintf("SELECT %s, repeat('.', %d) FROM %s", cellColumns, exportPadding, cells)
+	}
+	// OFFSET keeps the subquery from being run in place.
+	return fmt.Sprintf("SELECT %s, rpad(dots, %d, '.') FROM (SELECT id, repeat('.', %d) FROM %s OFFSET 0) moved (same, dots), %[4]s AND id = same",
+		cellColumns, exportPadding, movedPadding, cells)
 }
