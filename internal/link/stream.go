@@ -1,7 +1,7 @@
 package link
 
 // Kind tells messages apart. Zero is no message, and 1 and 2 are the link's own. The shard
-// protocol uses 16 to 63, the oracle 64 to 79, elections 80 to 95, sequences 96 to 111, and confirmations 112.
+// protocol uses 16 to 63, the oracle 64 to 79, elections 80 to 95, sequences 96 to 111, confirmations 112, and stashed files 120 to 127.
 type Kind byte
 
 // Message is something that a stream can carry.

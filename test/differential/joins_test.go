@@ -94,5 +94,9 @@ func TestJoinsOffTheShardKey(t *testing.T) {
 		for _, sql := range marketStatements {
 			p.agree(statement{sql: fmt.Sprintf("/* %s */ %s", memory, sql), ordered: strings.Contains(sql, "\nORDER BY")})
 		}
+		// Such dates cannot travel, so their table must stay.
+		p.both("SET DateStyle = German")
+		p.agree(statement{sql: "SELECT s.at, l.seat FROM sales s LEFT JOIN listings l ON l.event = s.event AND l.id = s.listing ORDER BY s.id LIMIT 5", ordered: true})
+		p.both("SET DateStyle = ISO")
 	}
 }

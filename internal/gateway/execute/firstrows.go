@@ -26,7 +26,7 @@ func (e *execution) prepare() error {
 		return nil
 	}
 	w, err := newWindow(nil, &e.run.params, f.Offset, f.Limit)
-	if err != nil || w.Max > maxFirstRows || w.Skip > maxFirstRows {
+	if err != nil || w.Max > maxFirstRows || w.Skip > maxFirstRows || !writesISO(e.run.env.Settings) {
 		return errWrongGuess
 	}
 	e.candidates = w.Skip + w.Max + spareRows

@@ -66,8 +66,10 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, sizes plan.Estimator,
 func (r *Run) caller(j *job, q *plan.Query, sizes plan.Estimator) plan.Caller {
 	caller := plan.Caller{ParamTypes: j.shape.ParamTypes, ReadsCommitted: r.env.txn.ReadsCommitted(), Sizes: sizes}
 	caller.SpellsDates = q.Command == "INSERT" && !writesISO(r.env.Settings)
-	if sizes != nil {
+	if sizes != nil && writesISO(r.env.Settings) {
 		caller.Method = plan.Sized
+	} else if sizes != nil { // dates cannot travel
+		caller.Method = plan.Modest
 	}
 	return caller
 }

@@ -34,7 +34,7 @@ func (b *builder) newNarrower(bound *scope.Statement, table *scope.Source) narro
 
 // reachesFar reports whether conditions may be drawn from others, and moved into views and subqueries.
 func (b *builder) reachesFar() bool {
-	return b.caller.Method != plain && !slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Relation.Barrier })
+	return b.caller.Method != Modest && !slices.ContainsFunc(b.views, func(v scope.View) bool { return v.Relation.Barrier })
 }
 
 // filters returns those of a table that may be applied in another step.
@@ -97,7 +97,7 @@ func (n narrower) match() *pg.Node {
 	hopeful := n
 	hopeful.seen, hopeful.guesses = maps.Clone(n.seen), true
 	match, few := n.matchFew(n.gathered)
-	if !few && n.caller.Method == Hopeful && n.mayStartOver() && n.gathered.Key() != nil {
+	if mayGuess := n.effect == shardwire.Reads || n.caller.Method == Hopeful && n.mayStartOver(); !few && mayGuess && n.gathered.Key() != nil {
 		match, _ = hopeful.matchFew(n.gathered)
 		n.reachedFar = n.reachedFar || match != nil
 	}

@@ -87,8 +87,8 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 	if b.failure != nil {
 		return nil, b.failure
 	}
-	if isRefusal(err) && caller.Method != plain && (caller.Method == Sized || b.reachedFar) {
-		caller.Method = plain
+	if isRefusal(err) && caller.Method != Modest && (caller.Method == Sized || b.reachedFar) {
+		caller.Method = Modest
 		return s.program(ctx, d, caller)
 	}
 	if isRefusal(err) && b.rights != nil {
@@ -126,7 +126,7 @@ type builder struct {
 	replaced []string
 	// leading, unless nil, is the table of which only the first rows have been gathered.
 	leading *scope.Source
-	// reachedFar says that some attempt has used what the plain Method would not.
+	// reachedFar says that some attempt has used what the Modest Method would not.
 	reachedFar bool
 	// failure is why an estimate could not be had.
 	failure error
