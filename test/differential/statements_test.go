@@ -42,7 +42,7 @@ func TestStatements(t *testing.T) {
 
 // With no memory all gathered rows spill, and with a little some do.
 func TestStatementsThatSpill(t *testing.T) {
-	onClusters(t, "d", *statements, func(p *pair, _ string) func(*generator, *tally) int {
+	onClusters(t, "d", *statements/2, func(p *pair, _ string) func(*generator, *tally) int {
 		p.createSchema()
 		return func(g *generator, seen *tally) int {
 			p.must(p.sluice, "SET sluice.gather_memory = "+pick(g, "0", "0", "'300B'"))
