@@ -44,6 +44,7 @@ var reasons = map[string]string{
 	"suspend_triggers":           "it checks for the rights of sluice",
 	"lock_for_insert":            "it checks the token before it locks",
 	"read_stash":                 "it reads only gathered rows, by a name that cannot be guessed",
+	"muted_publications":         "pg_publication is open too",
 	"replicates":                 "pg_roles shows as much",
 	"pg_replication_slots":       "PostgreSQL's view is open too",
 	"pg_publication_tables":      "PostgreSQL's view is open too",

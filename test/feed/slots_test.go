@@ -135,3 +135,19 @@ func TestBadCommandsLeaveTheConnectionUsable(t *testing.T) {
 		t.Errorf("the system is %s", got)
 	}
 }
+
+func TestSluiceMovesRowsThatHaveNoIdentity(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE PUBLICATION p FOR ALL TABLES", "CREATE TABLE t AS SELECT generate_series(1, 50) k", "CREATE TABLE u (id int PRIMARY KEY, k int); SELECT create_distributed_table('u', 'k'); INSERT INTO u SELECT k, k FROM t", createSlot,
+		"SELECT create_distributed_table('t', 'k')", "CREATE MATERIALIZED VIEW m AS TABLE t", "REFRESH MATERIALIZED VIEW m")
+	finish := c.SplitAndHold(t, 0)
+	s.Want("pg_publication|t|t", "DELETE FROM u WHERE id > 10; SELECT p.tableoid::regclass, pubupdate, pubdelete FROM pg_publication p")
+	s.Fails("55000", "DELETE FROM t WHERE k = "+s.Run("SELECT min(k) FROM t WHERE sluice.shard_of(k) = 0"))
+	finish()
+	s.Want("50|d", "DELETE FROM u; SELECT count(*), (SELECT relreplident FROM pg_class WHERE relname = 'm') FROM t JOIN m USING (k)")
+	s.Fails("55000", "DELETE FROM t")
+	if all := dial(t, c.DSNs()[0]).start("s", 0, "p").readTo(position(s)); len(all) != 2 || len(all[0].changes) != 40 || len(all[1].changes) != 10 {
+		t.Errorf("got %v", all)
+	}
+}

@@ -145,8 +145,9 @@ func TestASwitchThatCannotStopAWriterLetsAllWriteOn(t *testing.T) {
 
 func TestTheCheckListsEveryObstacleAndChangesNothing(t *testing.T) {
 	m, old, cluster := start(t, shop+`; CREATE TABLE heap (a int); CREATE UNLOGGED TABLE cache (a int PRIMARY KEY); SELECT lo_create(1);
+		CREATE TRIGGER eager AFTER INSERT ON heap EXECUTE FUNCTION count_order(); ALTER TABLE heap ENABLE ALWAYS TRIGGER eager, ADD CHECK (a > 0) NOT VALID;
 		CREATE FOREIGN DATA WRAPPER far; CREATE ROLE app; ALTER TABLE orders OWNER TO app`, "SELECT create_distributed_table('receipts', 'missing');"+shopPlacement)
-	m.fails("--check", "heap has no replica identity", "cache is unlogged", "large objects", "FOREIGN DATA WRAPPER far", `"missing"`)
+	m.fails("--check", "heap has no replica identity", "trigger eager, which", "is NOT VALID", "cache is unlogged", "large objects", "FOREIGN DATA WRAPPER far", `"missing"`)
 	m.fails("--switch", "nothing was changed")
 	old.Want("0", traces)
 	cluster.Want("0; 0", traces+"; SELECT num_nonnulls(to_regclass('users'), to_regrole('app'))")
@@ -169,4 +170,21 @@ func TestTheManualsCommandsMoveADatabase(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	cluster.Want("30|1", "SELECT count(*), (SELECT count(*) FROM pg_seclabels WHERE label = 'shard key') FROM users")
+}
+
+func TestColumnsGoByTheirNames(t *testing.T) {
+	m, old, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE heir (b text, PRIMARY KEY (id)) INHERITS (t);
+		ALTER TABLE t ADD a text; INSERT INTO heir VALUES (1, 'b', 'a')`, "")
+	m.must("--switch")
+	cluster.Want("a|b; a|b", "INSERT INTO heir (id, a, b) VALUES (2, 'a', 'b'); SELECT a, b FROM heir")
+	m.must("--back")
+	old.Want("a|b; a|b", "SELECT a, b FROM heir")
+}
+
+func TestThereIsNoWayBackPastRowsThatTheFeedLacks(t *testing.T) {
+	m, _, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "")
+	m.must("--switch")
+	cluster.Run("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	m.fails("--back", `"t" differs`)
+	cluster.Run("INSERT INTO t VALUES (2)")
 }

@@ -345,6 +345,7 @@ END $$;
 CREATE FUNCTION sluice.allow_for_strays() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_index i SET indimmediate = NOT strays FROM sluice.layout, sluice.global_indexes g
   WHERE g.indexrelid = i.indexrelid AND i.indimmediate = strays AND NOT condeferrable;
+  SELECT pg_sluice.mute_publications(strays) FROM sluice.layout;
 $$;
 
 -- Why the values of an index cannot be compared by their digests, or NULL. The gateway knows which types can.

@@ -25,10 +25,14 @@ BEGIN
       SELECT tick, counter FROM sluice.outcomes o WHERE (o.session, o.seq) = (t.session, t.seq) AND attempt IS NOT NULL LIMIT 1) AS o ON true) AS p;
 END $$;
 
-CREATE FUNCTION pg_sluice.read_changes(xids xid8[]) RETURNS TABLE (batch bigint, line text) LANGUAGE plpgsql STABLE
+-- The first change of a batch also says what the whole of it frees, up to a million values.
+CREATE FUNCTION pg_sluice.read_changes(xids xid8[]) RETURNS TABLE (batch bigint, line text, frees bytea, takes bytea, will_free bytea) LANGUAGE plpgsql STABLE
   SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-  RETURN QUERY SELECT c.* FROM unnest(xids) wanted, LATERAL (SELECT r.batch, r.line FROM sluice.feed_rows r WHERE xid = wanted ORDER BY r.batch, place OFFSET 0) AS c;
+  RETURN QUERY SELECT c.* FROM unnest(xids) wanted, LATERAL (
+    SELECT r.batch, r.line, r.frees, r.takes, CASE WHEN row_number() OVER w = 1 THEN substr(string_agg(r.frees, '') OVER w, 1, 8000000) END
+    FROM sluice.feed_rows r WHERE xid = wanted WINDOW w AS (PARTITION BY r.batch ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+    ORDER BY r.batch, place) AS c;
 END $$;
 
 CREATE FUNCTION pg_sluice.purge_changes(xids xid8[]) RETURNS void LANGUAGE sql SET enable_seqscan = off AS $$

@@ -1,7 +1,7 @@
 -- Publications are PostgreSQL's own, on every shard. Hidden triggers capture their tables' changes; see package feed.
 
 -- A trigger's condition calls this as the row changes, so that nested writes keep their order. Sluice's own moves of rows fire no triggers.
-CREATE FUNCTION pg_sluice.capture(head text, old anyelement, new anyelement) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
+CREATE FUNCTION pg_sluice.capture(head text, old anyelement, new anyelement, frees bytea, takes bytea) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
 DECLARE
   told CONSTANT text[] := string_to_array(sluice.backend_setting('backtrace_functions', false), ',');
@@ -9,7 +9,7 @@ BEGIN
   IF told[7] IS NULL THEN
     PERFORM sluice.refuse_code('a published table cannot be written from here', 'Write it from a statement, function or trigger.');
   END IF;
-  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), concat(head, ' ', old, new));
+  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), concat(head, ' ', old, new), frees, takes);
   RETURN false;
 END $$;
 
@@ -17,7 +17,7 @@ CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SE
 DECLARE
   statement CONSTANT text := regexp_replace(sluice.backend_query(), '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
 BEGIN
-  PERFORM pg_sluice.capture(concat('T', tg_argv[0], (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text);
+  PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
   RETURN NULL;
 END $$;
 
@@ -76,6 +76,22 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
 END $$;
 
+-- The columns of each unique key of a distributed table. They are no part of its layout, since shards build indexes at their own pace.
+CREATE FUNCTION pg_sluice.handed_keys(target oid) RETURNS TABLE (columns name[], global boolean) LANGUAGE sql STABLE AS $$
+  SELECT DISTINCT array_agg(a.attname ORDER BY a.attname), bool_and(a.attnum <> k.attnum) OR bool_or(indexprs IS NOT NULL)
+  FROM sluice.shard_keys k JOIN pg_index ON indrelid = relation AND indisunique JOIN pg_attribute a ON attrelid = relation AND a.attnum > 0
+  WHERE relation = target AND (a.attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs::text ~ format(':varattno %s ', a.attnum)) GROUP BY indexrelid ORDER BY 1, 2;
+$$;
+
+-- SQL for the hashes of those keys in the row OLD or NEW. Two equal hashes only suggest an order, so they need not be exact.
+CREATE FUNCTION pg_sluice.key_hashes(target oid, event text, side text) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce(string_agg(format('CASE WHEN %s THEN int8send(hashtextextended(lower(ROW(%s)::text COLLATE "C"), %s)) ELSE %L END',
+    CASE event WHEN 'UPDATE' THEN format('record_image_ne(ROW(%s), ROW(%s))', before, after) ELSE 'true' END,
+    CASE side WHEN 'OLD' THEN before ELSE after END, hashtext(columns::text), ''), ' || '), 'NULL')
+  FROM pg_sluice.handed_keys(target), LATERAL (SELECT string_agg(format('OLD.%I', c), ', '), string_agg(format('NEW.%I', c), ', ') FROM unnest(columns) c) AS l (before, after)
+  WHERE event = 'UPDATE' OR (event, side) = ('DELETE', 'OLD') OR (event, side) = ('INSERT', 'NEW') AND global;
+$$;
+
 -- A line is the action, the layout's id, a digit for each filter, a space, and the old and the new row. See ParseChange in package pgoutput.
 CREATE FUNCTION pg_sluice.add_captures(target regclass, id text, layout jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -87,8 +103,12 @@ BEGIN
   IF sluice.own_shard() = 0 THEN
     PERFORM pg_sluice.add_capture(target, id, 'TRUNCATE', NULL);
   END IF;
-  PERFORM pg_sluice.add_capture(target, id, event, format('pg_sluice.capture(%L::text%s, %s)', left(event, 1) || id,
-      (SELECT string_agg(format(' || (' || digit || ')::text', filter), '') FROM unnest(filters) filter), arguments))
+  PERFORM pg_sluice.add_capture(target, id, event, CASE WHEN event <> 'INSERT' AND NOT layout #> '{Table, Columns}' @> '[{"Key": true}]'
+      AND EXISTS (SELECT FROM jsonb_array_elements(layout -> 'Publications') p WHERE strpos(p ->> 'Actions', left(event, 1)) > 0)
+      THEN format('pg_sluice.lacks_identity(%L, %L)', relname, lower(event))
+      ELSE format('pg_sluice.capture(%L::text%s, %s, %s, %s)', left(event, 1) || left(id, 16),
+      (SELECT string_agg(format(' || (' || digit || ')::text', filter), '') FROM unnest(filters) filter), arguments,
+      pg_sluice.key_hashes(target, event, 'OLD'), pg_sluice.key_hashes(target, event, 'NEW')) END)
     FROM (VALUES ('INSERT', 'pg_sluice.passes(%L, NEW.*)', 'NULL, NEW.*'), ('DELETE', '2 * pg_sluice.passes(%L, OLD.*)', 'OLD.*, NULL'),
       ('UPDATE', '2 * pg_sluice.passes(%L, OLD.*) + pg_sluice.passes(%1$L, NEW.*)', old_row || ', NEW.*')) AS events (event, digit, arguments), pg_class
     WHERE oid = target AND relkind = 'r';
@@ -99,24 +119,27 @@ CREATE FUNCTION sluice.watch_publications() RETURNS void LANGUAGE plpgsql SET se
   SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off AS $$
 DECLARE
   t record;
+  muted CONSTANT boolean := EXISTS (TABLE sluice.muted_publications);
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc) THEN
     RETURN;
   END IF;
+  PERFORM pg_sluice.mute_publications(false);
   FOR t IN WITH tables AS MATERIALIZED (
       SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
       WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
     ), wanted AS (
-      SELECT relation, left(md5(layout::text), 16) AS id, layout, publications, (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
+      SELECT relation, left(md5(layout::text), 16) || left(md5(ARRAY(SELECT k FROM pg_sluice.handed_keys(relation) k)::text), 8) AS id, layout, publications,
+        (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
       FROM tables JOIN pg_class ON oid = relation
     ), present AS (
-      SELECT tgrelid AS relation, encode(substr(tgargs, 1, 16), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
+      SELECT tgrelid AS relation, encode(substr(tgargs, 1, 24), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
       FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
     ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
   LOOP
     IF t.oids IS NULL THEN
       PERFORM pg_sluice.add_captures(t.relation, t.id, t.layout);
-      INSERT INTO sluice.feed_layouts SELECT t.id, pg_sluice.feed_layout(t.relation, t.publications, true) WHERE sluice.own_shard() = 0
+      INSERT INTO sluice.feed_layouts SELECT left(t.id, 16), pg_sluice.feed_layout(t.relation, t.publications, true) WHERE sluice.own_shard() = 0
         ON CONFLICT (id) DO UPDATE SET layout = excluded.layout;
     ELSE -- DROP TRIGGER would keep readers out too
       EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', t.relation::regclass);
@@ -125,6 +148,7 @@ BEGIN
       UPDATE pg_class SET relname = relname WHERE oid = t.relation;
     END IF;
   END LOOP;
+  PERFORM pg_sluice.mute_publications(muted);
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.watch_publications FROM PUBLIC;
 
@@ -150,6 +174,36 @@ CREATE FUNCTION sluice.give_identities() RETURNS void LANGUAGE sql AS $$
 $$;
 REVOKE EXECUTE ON FUNCTION sluice.give_identities FROM PUBLIC;
 SELECT sluice.give_identities();
+
+-- PostgreSQL refuses a delete or update that it could not publish. But Sluice's own are never published, and until
+-- a split's strays are gone a global key does not count as an identity. So for that long, publications pretend to have neither.
+CREATE FUNCTION pg_sluice.mute_publications(mute boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  p pg_publication;
+BEGIN
+  INSERT INTO sluice.muted_publications SELECT oid, jsonb_build_object('pubupdate', pubupdate, 'pubdelete', pubdelete) FROM pg_publication WHERE mute AND (pubupdate OR pubdelete);
+  FOR p IN SELECT d.* FROM pg_publication u JOIN sluice.muted_publications ON publication = u.oid, jsonb_populate_record(u, declared) d LOOP
+    PERFORM pg_sluice.set_actions(p.pubname, concat_ws(',', CASE WHEN p.pubinsert THEN 'insert' END, CASE WHEN p.pubupdate > mute THEN 'update' END,
+      CASE WHEN p.pubdelete > mute THEN 'delete' END, CASE WHEN p.pubtruncate THEN 'truncate' END));
+    DELETE FROM sluice.muted_publications WHERE publication = p.oid AND NOT mute;
+  END LOOP;
+END $$;
+
+-- This stands in for PostgreSQL's check meanwhile.
+CREATE FUNCTION pg_sluice.lacks_identity(target text, action text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE object_not_in_prerequisite_state USING MESSAGE = pg_catalog.format('table "%s" does not have a replica identity and publishes %ss', target, action);
+END $$;
+
+CREATE FUNCTION pg_sluice.set_actions(publication name, actions text) RETURNS void LANGUAGE plpgsql SET session_replication_role = replica AS $$
+BEGIN
+  EXECUTE format('ALTER PUBLICATION %I SET (publish = %L)', publication, actions);
+END $$;
+
+CREATE FUNCTION sluice.mute_publications(mute boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token), pg_sluice.mute_publications(mute);
+END $$;
 
 CREATE FUNCTION sluice.require_operator(action text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

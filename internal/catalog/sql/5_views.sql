@@ -75,7 +75,7 @@ BEGIN
   IF must_have_rows AND NOT (SELECT relispopulated FROM pg_class WHERE oid = target FOR NO KEY UPDATE) THEN
     RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated', HINT = 'Refresh it once without.';
   END IF;
-  UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = target;
+  UPDATE pg_class SET relkind = 'r', relreplident = 'f', relhasrules = false, relispopulated = true WHERE oid = target;
   EXECUTE format('LOCK %s IN EXCLUSIVE MODE', target);
   RETURN pg_get_userbyid(view.relowner);
 END $$;
@@ -83,5 +83,5 @@ END $$;
 CREATE FUNCTION sluice.close_view(target regclass, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  UPDATE pg_class SET relkind = 'm', relhasrules = true WHERE oid = target;
+  UPDATE pg_class SET relkind = 'm', relreplident = 'd', relhasrules = true WHERE oid = target;
 END $$;

@@ -41,7 +41,7 @@ func (c *change) distribute(r *catalog.Relation, columns []catalog.Column) error
 		}
 		// PostgreSQL looks a constant array up by a hash, and not always a parameter.
 		leave := fmt.Sprintf("DELETE FROM %s AND ctid OPERATOR(pg_catalog.<>) ALL ('{%s}'::pg_catalog.tid[])", rows, bytes.TrimSuffix(d.staying, []byte{','}))
-		if err := c.do(first, sql(leave)); err != nil {
+		if err := c.unpublished(first, sql(leave)); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 	if staged {
 		onTable, copyRows = func(text string) shardwire.Statement { return asOwner(r, text) }, c.copyAsOwner
 	}
-	if err := c.do(holders[1:], onTable("DELETE FROM ONLY "+table)); err != nil {
+	if err := c.unpublished(holders[1:], onTable("DELETE FROM ONLY "+table)); err != nil {
 		return err
 	}
 	if err := c.withStoredColumns(r, copyRows); err != nil {
@@ -145,7 +145,7 @@ func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column) erro
 		return err
 	}
 	if r.Kind == catalog.Distributed {
-		if err := c.do(first, asOwner(r, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, target))); err != nil {
+		if err := c.unpublished(first, asOwner(r, fmt.Sprintf("DELETE FROM ONLY %s WHERE %s OPERATOR(pg_catalog.<>) 0", table, target))); err != nil {
 			return err
 		}
 	}

@@ -75,3 +75,8 @@ func (c *change) changePublication(k kind) error {
 	c.messages = notices
 	return err
 }
+
+// unpublished runs a DELETE of Sluice's own.
+func (c *change) unpublished(shards []int, deletion shardwire.Statement) error {
+	return c.do(shards, privileged("mute_publications", "true"), deletion, privileged("mute_publications", "false"))
+}

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"maps"
@@ -95,36 +94,6 @@ func copyChanges(view *survey.Survey, transactions []*transaction, log *appender
 }
 
 var errChanged = sqlerr.New(sqlerr.CodeInternal, "a snapshot has shown other changes than it listed")
-
-// merge adds a transaction's changes in the order of its batches, and its commit. A cursor's rows have a batch and a line.
-func merge(t *transaction, cursors map[int]*survey.Cursor, log *appender) error {
-	for parts := slices.Clone(t.parts); len(parts) > 0; {
-		next := 0
-		for i, p := range parts {
-			if cursors[p.Shard].Row == nil {
-				return errChanged
-			}
-			if bytes.Compare(cursors[p.Shard].Row[0], cursors[parts[next].Shard].Row[0]) < 0 {
-				next = i
-			}
-		}
-		p := &parts[next]
-		c := cursors[p.Shard]
-		for batch := number(c.Row[0]); p.Changes > 0 && c.Row != nil && number(c.Row[0]) == batch; p.Changes-- {
-			log.entries = entry.AppendChange(log.entries, c.Row[1])
-			if err := cmp.Or(log.flush(chunkBytes), c.Advance()); err != nil {
-				return err
-			}
-		}
-		if p.Changes == 0 {
-			parts = slices.Delete(parts, next, next+1)
-		}
-	}
-	if log.entries = entry.AppendCommit(log.entries); log.end() != log.beginning+t.size() {
-		return errChanged
-	}
-	return nil
-}
 
 // number reads a bigint in binary.
 func number(value []byte) wal.LSN { return wal.LSN(binary.BigEndian.Uint64(value)) }

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,12 +14,26 @@ import (
 // FeedPosition is the view whose text is the end of the change feed.
 const FeedPosition = "pg_current_wal_lsn"
 
+// declaredPublications undoes pg_sluice.mute_publications.
+const declaredPublications = "d.* FROM pg_catalog.pg_publication " + storedAlias + ` LEFT JOIN sluice.muted_publications ON publication OPERATOR(pg_catalog.=) oid,
+	pg_catalog.jsonb_populate_record(` + storedAlias + ", COALESCE(declared, '{}')) d"
+
 // feedView returns what to read in place of one of PostgreSQL's views of replication, or nil for any other relation.
-func feedView(v *pg.RangeVar) *pg.Node {
-	if v.Relname != "pg_replication_slots" && v.Relname != "pg_publication_tables" || v.Schemaname != "" && v.Schemaname != "pg_catalog" {
+func (a *analysis) feedView(v *pg.RangeVar) *pg.Node {
+	var query string
+	switch {
+	case v.Schemaname != "" && v.Schemaname != "pg_catalog" || v.Alias.GetAliasname() == storedAlias:
 		return nil
+	case v.Relname == "pg_replication_slots" || v.Relname == "pg_publication_tables":
+		query = "SELECT * FROM sluice." + v.Relname
+	case v.Relname != "pg_publication" || !slices.Contains(a.catalog.Halves, 0):
+		return nil
+	case strings.Contains(a.sql, "tableoid"): // as pg_dump asks
+		query = "SELECT " + storedAlias + ".tableoid, " + declaredPublications
+	default:
+		query = "SELECT " + declaredPublications
 	}
-	return tree.Subquery(tree.Select("SELECT * FROM sluice."+v.Relname), cmp.Or(v.Alias.GetAliasname(), v.Relname), tree.Strings(v.Alias.GetColnames())...)
+	return tree.Subquery(tree.Select(query), cmp.Or(v.Alias.GetAliasname(), v.Relname), tree.Strings(v.Alias.GetColnames())...)
 }
 
 var positionFunctions = []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"}

@@ -96,7 +96,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 		if namesTableStatistics(n.RangeVar) {
 			return a.summedStatistics(n.RangeVar)
 		}
-		if other := cmp.Or(declaredCaches(n.RangeVar), feedView(n.RangeVar)); other != nil {
+		if other := cmp.Or(declaredCaches(n.RangeVar), a.feedView(n.RangeVar)); other != nil {
 			return other
 		}
 		if v := n.RangeVar; isGatewayView(v) {

@@ -251,10 +251,15 @@ func (j *job) act(ctx context.Context) error {
 	if err := w.leader.unfence(ctx); err != nil { // after a switch that died half way
 		return err
 	}
-	if j.Action == Compare {
-		return j.compare(ctx, w)
+	f, err := j.follow(ctx, w)
+	if err != nil {
+		return err
 	}
-	return j.keepFollowing(ctx, w)
+	defer f.close()
+	if j.Action == Compare {
+		return j.compare(ctx, f)
+	}
+	return j.keepFollowing(ctx, f)
 }
 
 // advance goes through the phases as far as the Action asks.
@@ -353,12 +358,7 @@ func (j *job) checkSchema(ctx context.Context) error {
 	return err
 }
 
-func (j *job) keepFollowing(ctx context.Context, w way) error {
-	f, err := j.follow(ctx, w)
-	if err != nil {
-		return err
-	}
-	defer f.close()
+func (j *job) keepFollowing(ctx context.Context, f *follower) (err error) {
 	for j.followed = j.state.Phase; ; {
 		for began := time.Now(); err == nil && time.Since(began) < time.Second; {
 			err = f.applyBatch(ctx, noLimit)
@@ -368,7 +368,7 @@ func (j *job) keepFollowing(ctx context.Context, w way) error {
 		if err == nil {
 			err = errors.Join(
 				j.old.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))").Scan(&wanted),
-				w.leader.QueryRow(ctx, "SELECT (pg_current_wal_flush_lsn() - $1::text::pg_lsn)::bigint", f.at.String()).Scan(&behind))
+				f.leader.QueryRow(ctx, "SELECT (pg_current_wal_flush_lsn() - $1::text::pg_lsn)::bigint", f.at.String()).Scan(&behind))
 		}
 		if err != nil {
 			return err

@@ -129,13 +129,8 @@ func (g gathering) Read(p []byte) (n int, err error) {
 }
 
 // compare brings the follower exactly to a new snapshot of the leader, and then sums up each table on both.
-func (j *job) compare(ctx context.Context, w way) error {
-	f, err := j.follow(ctx, w)
-	if err != nil {
-		return err
-	}
-	defer f.close()
-	at, snapshot, done, err := w.leader.newSlot(ctx, fmt.Sprint(j.name, "_", j.old.PgConn().PID()), true)
+func (j *job) compare(ctx context.Context, f *follower) error {
+	at, snapshot, done, err := f.leader.newSlot(ctx, fmt.Sprint(j.name, "_", j.old.PgConn().PID()), true)
 	defer done()
 	if err == nil {
 		err = f.applyUpTo(ctx, at)
@@ -144,7 +139,7 @@ func (j *job) compare(ctx context.Context, w way) error {
 		return err
 	}
 	var differing, compared atomic.Int64
-	err = inParallel(ctx, j.Jobs, w, snapshot, j.state.Tables, func(ctx context.Context, w way, t apply.Table) error {
+	err = inParallel(ctx, j.Jobs, f.way, snapshot, j.state.Tables, func(ctx context.Context, w way, t apply.Table) error {
 		sql := fmt.Sprintf("SELECT count(*), coalesce(sum(('x' || left(md5(convert_to(ROW(%s)::text, 'UTF8')), 16))::bit(64)::bigint), 0)::text FROM ONLY %s", t.List(), t.Name)
 		var rows [2]int64
 		var sums [2]string

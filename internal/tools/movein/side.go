@@ -80,7 +80,7 @@ const relationsSQL = ` FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespa
 	AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')`
 
 const tablesSQL = `SELECT json_build_object('Name', format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')), 'Keyed', key IS NOT NULL, 'Columns', (
-		SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, atttypmod), 'Key', coalesce(attnum = ANY (key), true)) ORDER BY attnum)
+		SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, atttypmod), 'Key', coalesce(attnum = ANY (key), true)) ORDER BY attname)
 		FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''))::text
 	FROM (SELECT c.oid, nspname, relname, (SELECT indkey[:indnkeyatts - 1] FROM pg_index
 		WHERE indrelid = c.oid AND indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END

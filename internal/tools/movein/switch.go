@@ -22,6 +22,11 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 		return stopped, err
 	}
 	defer f.close()
+	if j.Action == Back { // DDL on the cluster can change rows without a trace in the feed
+		if err := j.compare(ctx, f); err != nil {
+			return stopped, err
+		}
+	}
 	j.say("catching up")
 	for last := time.Duration(0); ; {
 		began := time.Now()

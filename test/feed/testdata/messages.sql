@@ -118,3 +118,12 @@ DO $$BEGIN CREATE TABLE made (k int); INSERT INTO made VALUES (1); END$$
 CREATE TABLE filled AS SELECT 1 AS k
 ALTER TABLE renamed DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, x)
 DELETE FROM renamed WHERE k = 7; DROP TABLE renamed
+
+-- unique values that pass between shards in order
+CREATE TABLE t (k int PRIMARY KEY, place int UNIQUE)
+SELECT create_distributed_table('t', 'k')
+INSERT INTO t SELECT g, g FROM generate_series(1, 20) g
+CREATE PUBLICATION p FOR TABLE t
+SLOT
+UPDATE t SET place = place - 1; UPDATE t SET place = place - 1
+UPDATE t SET k = k - 1

@@ -1,7 +1,9 @@
 -- The change feed; see package feed.
 
 -- Changes of published tables, until they are in the log. Session and seq are the transaction's id, and batch and place give its order.
-CREATE TABLE sluice.feed_rows (xid xid8 NOT NULL, session numeric NOT NULL, seq bigint NOT NULL, batch bigint NOT NULL, place pg_lsn NOT NULL, line text NOT NULL)
+-- Frees and takes have a hash of 8 bytes for each unique value that another shard's row may take or have freed.
+CREATE TABLE sluice.feed_rows (xid xid8 NOT NULL, session numeric NOT NULL, seq bigint NOT NULL, batch bigint NOT NULL, place pg_lsn NOT NULL, line text NOT NULL,
+  frees bytea, takes bytea)
   WITH (autovacuum_analyze_threshold = 2000000000, vacuum_truncate = off);
 CREATE INDEX ON sluice.feed_rows (xid);
 
@@ -18,3 +20,7 @@ CREATE TABLE sluice.feed_slots (
 
 -- Roles with REPLICATION. In pg_authid it would let them make slots on a shard's own WAL. Every shard has these.
 CREATE TABLE sluice.role_replicators (role oid PRIMARY KEY);
+
+-- The columns of pg_publication that pg_sluice.mute_publications has changed.
+CREATE TABLE sluice.muted_publications (publication oid PRIMARY KEY, declared jsonb NOT NULL);
+GRANT SELECT ON sluice.muted_publications TO PUBLIC;

@@ -28,8 +28,9 @@ type Batch struct {
 // NewBatch returns an empty one, for one stream.
 func NewBatch(tables []Table) *Batch {
 	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}}
-	for i, t := range tables {
-		b.tables[t.Name] = &tables[i]
+	for _, t := range tables {
+		t.Columns = slices.Clone(t.Columns)
+		b.tables[t.Name] = &t
 	}
 	return b
 }
@@ -45,9 +46,7 @@ func (b *Batch) Add(message pglogrepl.Message) error {
 	case *pglogrepl.RelationMessage:
 		name := pgx.Identifier{m.Namespace, m.RelationName}.Sanitize()
 		t := b.tables[name]
-		if t == nil || !slices.EqualFunc(t.Columns, m.Columns, func(c Column, sent *pglogrepl.RelationMessageColumn) bool {
-			return c.Name == sent.Name && (!c.Key || sent.Flags != 0)
-		}) {
+		if t == nil || !t.takeOrder(m.Columns) {
 			return MismatchError(name)
 		}
 		b.relations[m.RelationID] = t
@@ -64,6 +63,18 @@ func (b *Batch) Add(message pglogrepl.Message) error {
 		}
 	}
 	return nil
+}
+
+// takeOrder puts the columns in the stream's order, and reports whether they are the same ones. An heir's order may differ between the sides.
+func (t *Table) takeOrder(sent []*pglogrepl.RelationMessageColumn) bool {
+	fits := func(c Column, s *pglogrepl.RelationMessageColumn) bool {
+		return c.Name == s.Name && (!c.Key || s.Flags != 0)
+	}
+	place := func(c Column) int {
+		return slices.IndexFunc(sent, func(s *pglogrepl.RelationMessageColumn) bool { return fits(c, s) })
+	}
+	slices.SortFunc(t.Columns, func(a, b Column) int { return place(a) - place(b) })
+	return slices.EqualFunc(t.Columns, sent, fits)
 }
 
 // overhead is about what a row or a value takes besides its text.
@@ -119,7 +130,12 @@ func (t *Table) List() string {
 }
 
 // CopyIn returns the statement that loads the columns.
-func (t *Table) CopyIn() string { return "COPY " + t.Name + " FROM STDIN" }
+func (t *Table) CopyIn() string {
+	if t.Columns == nil {
+		return "COPY " + t.Name + " FROM STDIN"
+	}
+	return "COPY " + t.Name + " (" + t.List() + ") FROM STDIN"
+}
 
 func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []values, err error) {
 	if len(c.gone) == 0 {
