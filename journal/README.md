@@ -65,6 +65,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
+| | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
 | | [slow-paths](slow-paths.md) | Where did the time of DDL, of distributing a table and of `pgbench -i` go? |
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |

@@ -123,8 +123,9 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 	for _, t := range r.Triggers {
 		if t.On&kinds != 0 {
 			c.useFunctions(u, []uint32{t.Function})
+			u.Defers = u.Defers || t.Deferrable
 		}
-		if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) {
+		if f := c.functionByOID[t.Function]; f != nil && r.Spread() && c.usesPlain(f) && (f.chosen || !f.mayCall() || r.Kind == Reference) {
 			u.pending = "writes " + r.Name + ", whose trigger " + t.Name + " uses a table that is on shard 0 alone"
 		}
 	}

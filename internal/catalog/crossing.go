@@ -207,13 +207,13 @@ func (c *Catalog) awaitsCrossings(code *routine.Code, f Footprint) (why, hint st
 	return "", ""
 }
 
-// DefersKeys reports whether one of these relations has a deferrable global key, or is on either side of a deferrable Crossing.
+// DefersKeys reports whether one of these relations has a deferrable global key or trigger, or is on either side of a deferrable Crossing.
 func (c *Catalog) DefersKeys(relations []uint32) bool {
 	deferrable := func(x *Crossing) bool { return x.Deferrable }
 	return c.Deferrable && slices.ContainsFunc(relations, func(oid uint32) bool {
 		r := c.relationByOID[oid]
 		return r != nil && (slices.ContainsFunc(r.refers, deferrable) || slices.ContainsFunc(r.referred, deferrable) ||
-			slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Deferrable }))
+			slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Deferrable }) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Deferrable }))
 	})
 }
 

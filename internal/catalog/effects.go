@@ -60,6 +60,10 @@ type Effects struct {
 	SetsRole bool
 	// SetsConstraints says that it may run SET CONSTRAINTS.
 	SetsConstraints bool
+	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
+	Calls, CallsSteadily bool
+	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
+	Defers, CallsDefer bool
 }
 
 // Add widens e to cover other too.
@@ -91,6 +95,10 @@ func (e *Effects) Add(other Effects) {
 	e.Folds = e.Folds || other.Folds
 	e.SetsRole = e.SetsRole || other.SetsRole
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
+	e.Calls = e.Calls || other.Calls
+	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
+	e.Defers = e.Defers || other.Defers
+	e.CallsDefer = e.CallsDefer || other.CallsDefer
 }
 
 // WritesRows reports whether code with these effects and that footprint may change rows.
@@ -119,6 +127,9 @@ const (
 	Revisits
 	// Claims is for an insert into a table that has GlobalKeys.
 	Claims
+	// CallReads and CallWrites are the uses of statements that code hands to the gateway.
+	CallReads
+	CallWrites
 )
 
 // Footprint has the relations that code may use, by OID.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
@@ -59,6 +60,10 @@ type Function struct {
 	// Result is the type of the result, and Types has those of all arguments.
 	Result uint32
 	Types  []uint32
+	// Results has the types of the arguments that are results.
+	Results []uint32
+	// Clauses names the settings of its SET clauses.
+	Clauses []string
 	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.
 	Configures bool
 	Owner      uint32
@@ -97,11 +102,16 @@ type Function struct {
 	usesRows, leavesShardZero bool
 
 	why, hint string
-	// code is as it was read, and body also has what the procedures that it calls may assign.
-	code, body *routine.Code
+	// whole is as it was read, and code is without the sites that call. Body also has what the procedures that it calls may assign.
+	whole, code, body *routine.Code
+	// layout is nil unless its body is kept as text. Calls has the sites that call, once they are chosen.
+	layout func() *routine.Layout
+	calls  map[int]routine.Bound
+	chosen bool
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
 	wanted                  string
 	guarded, numbersObjects bool
+	mentionsDepth           bool
 	// blind says where it cannot check that.
 	blind string
 	// arity is the number of a built-in's arguments, or -1 for any.
@@ -149,9 +159,17 @@ func (f *Function) Body() *routine.Code { return f.body }
 
 // read parses the function's code, as it will be once it has been rebound.
 func (f *Function) read() {
-	if f.code != nil || f.Source == "" {
-		return
+	if f.whole == nil && f.Source != "" {
+		f.parse()
+		f.mentionsDepth = mentionsDepth(f.Source)
+		whole, trigger := f.code, f.Trigger
+		if f.whole = whole; f.BodyLength > 0 && !f.Aggregate {
+			f.layout = sync.OnceValue(func() *routine.Layout { return whole.Layout(trigger) })
+		}
 	}
+}
+
+func (f *Function) parse() {
 	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil}
 	header.Types = map[string]string{}
 	for i, a := range f.Arguments {
@@ -168,7 +186,7 @@ func (f *Function) read() {
 	header.Cursors = f.Cursors
 	body, further, language := f.Source, "", f.Language
 	if f.BodyLength > 0 && !f.Aggregate {
-		body, further = routine.Unguarded(f.Source[:f.BodyLength]), f.Source[f.BodyLength:]
+		body, further = routine.OwnText(f.Source[:f.BodyLength]), f.Source[f.BodyLength:]
 	}
 	if f.Aggregate {
 		language = "sql"

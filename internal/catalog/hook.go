@@ -136,7 +136,7 @@ func (c *Catalog) deriveHidden() {
 		c.Hidden.Clock = c.Hidden.Clock || t.Clock
 		c.HiddenFootprint.Add(u.Footprint)
 		c.HiddenOnZero = c.HiddenOnZero || u.Reach == ShardZero && !c.spread
-		if u.Reach > ShardZero || u.Sets != nil || u.Reach == ShardZero && u.Writes && c.spread {
+		if u.Reach > ShardZero || u.Calls || u.Sets != nil || u.Reach == ShardZero && u.Writes && c.spread {
 			c.UnfitDomain = t
 		}
 	}

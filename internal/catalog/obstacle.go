@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -57,7 +58,7 @@ func (c *Catalog) derive() {
 		}
 	}
 	c.deriveCrossings()
-	c.deriveReach()
+	c.deriveFunctions()
 	c.deriveHidden()
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
@@ -171,6 +172,8 @@ func misfit(r *Relation, f *Function) string {
 	switch {
 	case f.Reach == Unknown:
 		return f.why
+	case r.Kind == Reference && f.Calls:
+		return "would use other tables once for each copy of this one"
 	case r.Kind == Reference && (f.Reach != Anywhere || f.Varies): // the copies are compared after code that reads a table
 		return "might give each copy of the table a different result"
 	case r.Kind == Distributed && f.Reach == ShardZero:
@@ -194,14 +197,17 @@ func (c *Catalog) checkTriggers(r *Relation) {
 		if f == nil {
 			continue
 		}
-		if why := misfit(r, f); why != "" {
+		actsOnce := r.Kind == Reference && f.Calls && f.Reach == Anywhere && !t.Before
+		if why := misfit(r, f); why != "" && !actsOnce {
 			r.obstruct(Obstacle{On: t.On, Passing: !r.Spread() || c.usesPlain(f), Hint: declareHint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
-		} else if why := c.strays(r, f); why != "" {
+		} else if why := c.strays(r, f); why != "" && !actsOnce {
 			hint := strayHint
 			if r.Kind == Reference {
 				hint = "Use to_timestamp or to_date, or compute the value in the statement."
 			}
 			r.obstruct(Obstacle{On: t.On, Hint: hint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
+		} else if why := unfitTrigger(t, f); why != "" {
+			r.obstruct(Obstacle{On: t.On, Hint: "Use an ordinary row-level trigger.", Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
 		} else if r.Kind == Distributed && !t.Row && !f.repeatable() {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
 		}
@@ -211,16 +217,30 @@ func (c *Catalog) checkTriggers(r *Relation) {
 	}
 }
 
+// unfitTrigger says why f cannot be that of a deferrable trigger, or of one with transition tables. It returns "" if it can.
+func unfitTrigger(t Trigger, f *Function) string {
+	switch {
+	// Deferred triggers are fired by SET CONSTRAINTS, so those that they queue would fire at once. One that deferred them again would run inside COMMIT.
+	case t.Deferrable && (f.Defers || f.CallsDefer || f.SetsConstraints || f.AnyTable):
+		return "is deferrable, and may itself leave a trigger to the commit"
+	case t.Deferrable && f.Sets != nil:
+		return "is deferrable, and may change a setting"
+	case t.Transition && f.calls != nil:
+		return "has a transition table, and uses rows of other shards"
+	}
+	return ""
+}
+
 // checkExpressions covers the code that PostgreSQL adds to a statement unseen: constraints and policies.
 func (c *Catalog) checkExpressions(r *Relation) {
 	if r.Kind == View || r.Materialized {
 		return
 	}
 	for _, oid := range slices.Concat(r.Calls, r.Computes) {
-		if f := c.functionByOID[oid]; f != nil && misfit(r, f) != "" {
+		if f := c.functionByOID[oid]; f != nil && !f.Trigger && (f.Calls || misfit(r, f) != "") {
 			r.obstruct(Obstacle{
 				On: anyWrite, Hint: declareHint,
-				Reason: fmt.Sprintf("the function %s, in a constraint, index or policy of %s, %s", f.Name, r.Name, misfit(r, f)),
+				Reason: fmt.Sprintf("the function %s, in a constraint, index or policy of %s, %s", f.Name, r.Name, cmp.Or(misfit(r, f), "uses rows of other shards")),
 			})
 		}
 	}
@@ -241,7 +261,7 @@ func (c *Catalog) checkExpressions(r *Relation) {
 		var u Usage
 		if read := c.relationByOID[oid]; read != nil && r.Kind != Distributed {
 			c.useRelation(&u, use{relation: read, touch: Reads})
-			if u.Reach == Unknown || u.Reach == ShardZero && r.Kind != Plain {
+			if u.Reach == Unknown || u.Calls || u.Reach == ShardZero && r.Kind != Plain {
 				r.obstruct(Obstacle{
 					On: anyWrite, Hint: "Distribute both tables in one statement and join them on their keys, or make it a reference table.",
 					Reason: fmt.Sprintf("a policy of %s reads %s, whose rows may be on another shard", r.Name, read.Name),

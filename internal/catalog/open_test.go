@@ -21,6 +21,12 @@ const openSQL = `
 var reasons = map[string]string{
 	"backend_database_privilege": "it is has_database_privilege",
 	"backend_indexdef":           "it is pg_get_indexdef",
+	"backend_functiondef":        "it is pg_get_functiondef",
+	"backend_trigger_depth":      "it is pg_trigger_depth",
+	"allow_calls":                "it checks the token in the expression that allows them",
+	"end_calls":                  "it checks the token likewise",
+	"attend":                     "the node has orders only for a backend that it has sent there",
+	"enter_block":                "it can only have the gateway set or release a savepoint of the caller's",
 	"backend_nextval":            "it is nextval, which checks rights on the sequence",
 	"backend_setval":             "it is setval, likewise",
 	"backend_try_lock":           "it is pg_try_advisory_xact_lock",

@@ -17,6 +17,10 @@ type Prover interface {
 	Function(c *Catalog, f *Function, row *Relation) string
 	// Stores is Function that also covers the rows of triggers and declared functions, which shards check at run time.
 	Stores(c *Catalog, f *Function, row *Relation) string
+	// Site is Stores for one part of a trigger's body.
+	Site(c *Catalog, f *Function, row *Relation, site *routine.Code) string
+	// Names tells the columns in such a part from the function's variables.
+	Names(c *Catalog, f *Function, site *routine.Code) routine.Resolver
 	// Copies covers f as a trigger of a reference table, whose copies must not each read text as a time.
 	Copies(c *Catalog, f *Function, r *Relation) string
 	// Policy covers the tables and functions that an expression over r's rows uses.
@@ -105,8 +109,12 @@ func (c *Catalog) NeedsKey(name string) bool {
 // mayStayWithRow reports whether nothing but its use of distributed tables keeps f from running
 // beside any row. It then needs no declaration, only the Prover's word.
 func (c *Catalog) mayStayWithRow(f *Function) bool {
-	return !f.Aggregate && c.breaksDeclaration(f.code) == "" && !slices.ContainsFunc(f.code.Tables, isSystemTable) &&
-		!slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Reach == ShardZero })
+	return !f.Aggregate && c.codeMayStayWithRow(f.code)
+}
+
+func (c *Catalog) codeMayStayWithRow(code *routine.Code) bool {
+	return c.breaksDeclaration(code) == "" && !slices.ContainsFunc(code.Tables, isSystemTable) &&
+		!slices.ContainsFunc(c.calledBy(code), func(g *Function) bool { return g.Reach == ShardZero })
 }
 
 // inferKey finds the argument for whose shard an undeclared function can be proved, and reports whether there is one.
@@ -126,7 +134,7 @@ func (c *Catalog) inferKey(f *Function) bool {
 // repeatable reports whether running f several times in one statement is the same as running it once, as for
 // a trigger that only notifies or raises an error. Equal notifications count as one.
 func (f *Function) repeatable() bool {
-	return f.code != nil && f.Reach == Anywhere && !f.Varies && !f.Unordered && !f.Notices && f.Sets == nil && f.code.Tables == nil
+	return f.code != nil && f.Reach == Anywhere && !f.Calls && !f.Varies && !f.Unordered && !f.Notices && f.Sets == nil && f.code.Tables == nil
 }
 
 // strays says why f, as a trigger of r, may use another shard's rows, or returns "".

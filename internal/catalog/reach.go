@@ -30,15 +30,38 @@ func (f *Function) Refusal() *sqlerr.Error {
 		"function %s cannot run on one shard: it %s", f.Name, f.why)
 }
 
+// deriveFunctions begins anew whenever some have been given calls, since they and their callers then reach less far.
+func (c *Catalog) deriveFunctions() {
+	underived := make([]Function, len(c.functions))
+	for i, f := range c.functions {
+		if f.code != nil {
+			c.deriveValues(f)
+		}
+		underived[i] = *f
+	}
+	for c.deriveReach(); c.addCalls(); c.deriveReach() {
+		for i, f := range c.functions {
+			f.restart(&underived[i])
+		}
+	}
+	settings := c.carriedSettings()
+	for _, f := range c.functions {
+		c.rewrite(f, settings)
+	}
+}
+
+func (c *Catalog) deriveBody(f *Function) {
+	f.body = f.code
+	if slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Procedure && (g.HasOutputs || g.Outputs != nil) }) {
+		f.body = f.code.WithOutputs()
+	}
+}
+
 // deriveReach repeats until nothing widens, since functions may call each other in cycles.
 func (c *Catalog) deriveReach() {
 	for _, f := range c.functions {
 		if f.code != nil {
-			f.body = f.code
-			if slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Procedure && (g.HasOutputs || g.Outputs != nil) }) {
-				f.body = f.code.WithOutputs()
-			}
-			c.deriveValues(f)
+			c.deriveBody(f)
 			continue
 		}
 		class, listed := extensionClasses()[f.Name]
@@ -95,12 +118,13 @@ func Declares(schema, name string) bool {
 
 func (c *Catalog) functionUsage(f *Function) Usage {
 	u := c.usage(f.code, f, c.TypesIn(nil, []*Function{f}))
+	c.useCalls(&u, f)
 	u.Code = u.Code || !f.Aggregate
 	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
 	u.StoresEarly = u.StoresEarly || f.Volatility != Volatile && !f.Aggregate && (u.Stores || u.WritesRows(u.Footprint))
 	u.Rereads = u.Rereads || f.Volatility == Volatile && !f.Aggregate && (u.Dynamic || len(u.Footprint) > 0)
 	for oid, touch := range u.Footprint {
-		if touch&Reads != 0 && f.Volatility == Volatile && !f.Aggregate {
+		if touch&(Reads|CallReads) != 0 && f.Volatility == Volatile && !f.Aggregate {
 			u.Footprint[oid] |= Revisits
 		}
 	}
@@ -108,6 +132,10 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 	u.Traces = u.Traces || f.Configures // a backend never forgets the name of a custom setting
 	if why := c.readsOwnClock(f.code, f); why != "" {
 		u.Reach, u.Why, f.hint = Unknown, why, "Use now() or CURRENT_DATE. If it is meant as text, cast it to text."
+		return u
+	}
+	if u.unfit != "" {
+		u.Reach, u.Why, f.hint = Unknown, u.unfit, "Send that statement from the client."
 		return u
 	}
 	if f.blind != "" {

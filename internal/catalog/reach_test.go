@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 	"testing"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 func function(name, source string) *Function {
@@ -12,10 +14,12 @@ func function(name, source string) *Function {
 // trusting leaves only the checks that this package makes itself.
 type trusting struct{}
 
-func (trusting) Function(*Catalog, *Function, *Relation) string { return "" }
-func (trusting) Stores(*Catalog, *Function, *Relation) string   { return "" }
-func (trusting) Copies(*Catalog, *Function, *Relation) string   { return "" }
-func (trusting) Policy(*Catalog, *Relation, string) string      { return "" }
+func (trusting) Function(*Catalog, *Function, *Relation) string            { return "" }
+func (trusting) Stores(*Catalog, *Function, *Relation) string              { return "" }
+func (trusting) Site(*Catalog, *Function, *Relation, *routine.Code) string { return "" }
+func (trusting) Names(*Catalog, *Function, *routine.Code) routine.Resolver { return nil }
+func (trusting) Copies(*Catalog, *Function, *Relation) string              { return "" }
+func (trusting) Policy(*Catalog, *Relation, string) string                 { return "" }
 
 func shop(functions ...*Function) *Catalog {
 	key := []Column{{Name: "k"}}

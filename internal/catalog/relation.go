@@ -69,6 +69,8 @@ type Relation struct {
 	// RowSecurity says that policies apply, Deferrable that a constraint is deferrable,
 	// and Rules that the relation has rules other than a view's own.
 	RowSecurity, Deferrable, Rules bool
+	// Cues are those that it has hidden triggers for.
+	Cues Cues
 	// ForcesPolicies says that they apply to the owner too.
 	ForcesPolicies bool
 	// ColumnGrants says that some role has rights on single columns.
@@ -239,6 +241,7 @@ type Trigger struct {
 	Always bool
 	// Transition says that it sees all of a statement's rows, in transition tables.
 	Transition bool
+	Deferrable bool
 }
 
 // Write is a set of the ways to change a table. The values are those of pg_trigger.tgtype.

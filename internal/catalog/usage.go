@@ -36,6 +36,8 @@ type Usage struct {
 
 	// pending says why a table that it writes has a trigger that cannot run yet.
 	pending string
+	// unfit says why it cannot make the calls that it has.
+	unfit string
 	// misread says that no proof from its text holds.
 	misread bool
 	// named is the relation whose defaults the caller deals with.

@@ -49,6 +49,7 @@ func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 		b = texts.Lend(appendNumbers(b, uint64(len(s.Bind))), s.Bind)
 		b = appendList(b, s.ParamTypes)
 		b = appendNumbers(b, uint64(s.Effect), uint64(s.Options))
+		b = appendNesting(b, s.Nesting, texts)
 		b = appendAccess(b, &s.Access, texts)
 	}
 	return b
@@ -85,7 +86,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	for n := d.count(); n > 0 && !d.bad; n-- {
 		r.Statements = append(r.Statements, Statement{
 			SQL: d.known(texts), Bind: d.bytes(), ParamTypes: decodeList[uint32](&d),
-			Effect: Effect(d.number()), Options: Options(d.number()),
+			Effect: Effect(d.number()), Options: Options(d.number()), Nesting: d.nesting(texts),
 		})
 		d.access(&r.Statements[len(r.Statements)-1].Access, texts)
 	}

@@ -131,6 +131,11 @@
 // That fails with Conflict if a commit has named the row for anything but an addition since. A payment may come with Prepare or
 // Commit, and is then Impatient if there are several branches. With Keep its Floor covers the row's holders, those that added too.
 //
+// # Calls of stored code
+//
+// A call ends its Request as if the statement had ended, with a Callback among its rows. The gateway runs what it asks
+// for in further Requests, on that branch too, and then sends the rest of the statement as one with a Reply. See Nesting.
+//
 // # Deadlocks
 //
 // When a Request begins to wait for another branch, the node sends a Probe on that branch's stream,

@@ -248,6 +248,8 @@ type Statement struct {
 	Effect  Effect
 	Options Options
 	Access  Access
+	// Nesting is nil unless stored code may call back in it, or has called for it.
+	Nesting *Nesting
 }
 
 // Effect is what a statement may do besides returning rows.

@@ -83,8 +83,8 @@ func (a *Auditor) plan(conn *pgconn.PgConn, sql string) *plan.Query {
 		return nil
 	}
 	query, _ := p.Statement.(*plan.Query)
-	// Only the session's own catalog shows its temporary tables and uncommitted DDL.
-	if query == nil || conn.TxStatus() == 'T' && a.ask(conn, changesSchema) != nil {
+	// Only the session's own catalog shows its temporary tables and uncommitted DDL. Each call of stored code makes a claim of its own.
+	if query == nil || query.Calls || conn.TxStatus() == 'T' && a.ask(conn, changesSchema) != nil {
 		return nil
 	}
 	return query

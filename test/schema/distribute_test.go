@@ -139,10 +139,11 @@ func TestUndeclaredTriggers(t *testing.T) {
 			INSERT INTO trail VALUES (NEW.amount, 0); RETURN NEW; END $$`, "CREATE TRIGGER post AFTER INSERT ON line FOR EACH ROW EXECUTE FUNCTION post()",
 		"INSERT INTO wallet SELECT generate_series(1, 10), 0", "SELECT create_distributed_table('line', 'wallet')")
 	s.RunEach("CREATE FUNCTION book(k int) RETURNS void LANGUAGE sql AS 'INSERT INTO line VALUES (k, k)'", "SELECT create_distributed_function('book(int)', 'k')")
-	s.refuses("INSERT INTO line VALUES (1, 1)", "SELECT book(1)")
+	s.Want("; 2", "BEGIN; INSERT INTO line VALUES (1, 1); SELECT book(1); SELECT sum(balance) FROM wallet")
+	s.RunEach("ROLLBACK")
 	s.RunEach("SELECT create_distributed_table('wallet', 'id')", "SELECT create_distributed_table('trail', 'k')", "INSERT INTO line SELECT id, id FROM wallet")
 	s.Want("55", "SELECT sum(balance) FROM wallet")
-	s.refuses("INSERT INTO line SELECT id, 1 FROM wallet")
+	s.RunEach("TRUNCATE trail", "INSERT INTO line SELECT id, 11 - id FROM wallet")
 	s.placed("trail", "k", 10)
 }
 
@@ -266,8 +267,7 @@ func TestFunctionsAndTriggers(t *testing.T) {
 		"CREATE FUNCTION shift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.k = 1; RETURN NEW; END $$",
 		"CREATE TRIGGER shift BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION shift()", "ALTER TABLE audit ALTER k TYPE bigint")
 	s.refuses("UPDATE account SET balance = 0", "INSERT INTO audit SELECT generate_series(1, 10)",
-		"CREATE TRIGGER whole AFTER DELETE ON account EXECUTE FUNCTION log()",
-		"CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account DEFERRABLE FOR EACH ROW EXECUTE FUNCTION log()")
+		"CREATE TRIGGER whole AFTER DELETE ON account EXECUTE FUNCTION log()")
 	s.placed("audit", "k", 10)
 }
 

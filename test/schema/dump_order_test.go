@@ -114,7 +114,7 @@ func TestADumpsTriggerMayUseATableThatIsStillPlain(t *testing.T) {
 	s := begin(t)
 	const trigger, insert = "CREATE TRIGGER kept AFTER INSERT ON placed_first FOR EACH ROW EXECUTE FUNCTION keep()", "INSERT INTO placed_first SELECT generate_series(1, 9)"
 	s.RunEach("CREATE TABLE placed_first (k int)", "CREATE TABLE placed_later (k int)", "SELECT create_distributed_table('placed_first', 'k')",
-		"CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO placed_later VALUES (NEW.k); RETURN NULL; END'")
+		"CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO placed_later VALUES (NEW.k); RETURN NULL; END'", "SELECT create_distributed_function('keep()')")
 	s.refuses(trigger)
 	s.RunEach("SET check_function_bodies = false", trigger)
 	s.refuses(insert)

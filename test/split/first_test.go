@@ -2,6 +2,7 @@ package split_test
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -39,16 +40,12 @@ func TestTheFirstSplitNamesAllThatItWouldStop(t *testing.T) {
 		"CREATE TABLE lands (id int PRIMARY KEY); SELECT create_reference_table('lands')")
 	const rows = "INSERT INTO @ (k) SELECT generate_series(1, 20)"
 	cases := map[string]struct{ code, use string }{
-		"claims":  {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "INSERT INTO emails VALUES (random(), NEW.k)"), rows},
 		"rekeys":  {trigger("@", "BEFORE INSERT ON @ FOR EACH ROW", "NEW.k := NEW.k + 1"), rows},
-		"moves":   {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "UPDATE @ SET k = k + 100 WHERE k = NEW.k"), rows},
 		"sets":    {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "SET LOCAL app.seen = 1"), rows},
 		"defers":  {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "SET CONSTRAINTS ALL DEFERRED"), rows},
 		"batches": {trigger("@", "AFTER DELETE ON @ REFERENCING OLD TABLE gone FOR EACH ROW", "NULL"), "DELETE FROM @"},
 		"pays": {`CREATE FUNCTION @_on(payer int) RETURNS void LANGUAGE sql AS 'INSERT INTO @ SELECT generate_series(1, 20)';
 			SELECT create_distributed_function('@_on(int)', 'payer')`, "SELECT @_on(1)"},
-		"measures": {"CREATE FUNCTION @_all() RETURNS bigint LANGUAGE sql AS $$SELECT pg_table_size('@')$$", "SELECT @_all()"},
-		"locks":    {"ALTER TABLE @ ADD land int REFERENCES lands; CREATE FUNCTION @_land() RETURNS void LANGUAGE sql AS 'SELECT FROM lands FOR UPDATE'", "SELECT @_land()"},
 		"recalls": {"CREATE FUNCTION @_last() RETURNS bigint LANGUAGE sql AS $$SELECT currval('history_n_seq')$$",
 			"INSERT INTO history (id) VALUES (1); SELECT @_last()"},
 		"migrates": {"CREATE FUNCTION @_once() RETURNS void LANGUAGE sql AS 'INSERT INTO runs VALUES (1); CREATE INDEX ON runs (n)'", "SELECT @_once()"},
@@ -58,6 +55,14 @@ func TestTheFirstSplitNamesAllThatItWouldStop(t *testing.T) {
 			"TABLE @_total"},
 		"places": {"CREATE MATERIALIZED VIEW @_kept AS SELECT ctid::text AS place FROM users", "REFRESH MATERIALIZED VIEW @_kept"},
 	}
+	// These come to call the gateway.
+	survivors := map[string]struct{ code, use string }{
+		"claims":   {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "INSERT INTO emails VALUES (random(), NEW.k)"), rows},
+		"moves":    {trigger("@", "AFTER INSERT ON @ FOR EACH ROW", "UPDATE @ SET k = k + 100 WHERE k = NEW.k"), rows},
+		"locks":    {"ALTER TABLE @ ADD land int REFERENCES lands; CREATE FUNCTION @_land() RETURNS void LANGUAGE sql AS 'SELECT FROM lands FOR UPDATE'", "SELECT @_land()"},
+		"measures": {"CREATE FUNCTION @_all() RETURNS bigint LANGUAGE sql AS $$SELECT pg_table_size('@')$$", "SELECT @_all()"},
+	}
+	maps.Copy(cases, survivors)
 	use := func(name string) (err error) {
 		if sql := strings.ReplaceAll(cases[name].use, "@", name); strings.HasPrefix(sql, "COPY") {
 			_, err = s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), sql)
@@ -76,7 +81,8 @@ func TestTheFirstSplitNamesAllThatItWouldStop(t *testing.T) {
 	}
 	split(t, c, 0, "--force")
 	for name := range cases {
-		if err := use(name); err == nil || !strings.Contains(out, " "+name) {
+		_, survives := survivors[name]
+		if err := use(name); (err == nil) != survives || strings.Contains(out, " "+name) == survives {
 			t.Errorf("%s: the refusal names it: %v; after the split it gives %v", name, strings.Contains(out, " "+name), err)
 		}
 	}

@@ -10,7 +10,7 @@ func TestTheShardsGrammarIsFollowed(t *testing.T) {
 	switch version := c.Int("SHOW server_version_num") / 10000; {
 	case version < 17:
 		c.Run(`CREATE FUNCTION "json_value"(int, text) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM grammar'`)
-		c.Fails("0A000", `SELECT "json_value"(1, 'x')`, "SELECT json_value(1, 'x')")
+		c.Want("8|8", `SELECT "json_value"(1, 'x'), json_value(1, 'x')`)
 	case version == 17:
 		c.Want("10", `SELECT json_value(jsonb_build_array(v), '$[0]') FROM grammar WHERE k = 1`)
 	default:

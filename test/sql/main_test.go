@@ -7,6 +7,7 @@
 //	refused:   the cluster must refuse it with 0A000 and a hint
 //	ordered:   compare the rows in order, as for any statement that has ORDER BY outside parentheses
 //	error:     it must fail, in the same way
+//	undone:    it may fail or not, and is rolled back unless a transaction is open
 //
 // "with a|b" at its end gives parameters.
 package sql_test
@@ -73,7 +74,7 @@ type pair struct {
 }
 
 var (
-	directive   = regexp.MustCompile(`^(?:(sluice|refused|ordered|error): )?(.*?)(?: with ([^ ]+))?$`)
+	directive   = regexp.MustCompile(`^(?:(sluice|refused|ordered|error|undone): )?(.*?)(?: with ([^ ]+))?$`)
 	parenthesis = regexp.MustCompile(`\([^()]*\)`)
 )
 
@@ -89,6 +90,10 @@ func (p pair) check(line string) {
 		outer = parenthesis.ReplaceAllString(outer, "")
 	}
 	ordered := mode == "ordered" || strings.Contains(outer, "ORDER BY")
+	if mode == "undone" && p.sluice.TxStatus() == 'I' {
+		p.check("BEGIN")
+		defer p.check("ROLLBACK")
+	}
 	began := time.Now()
 	got, err := p.run(p.sluice, sql, params, ordered)
 	if testing.Verbose() {
@@ -106,12 +111,12 @@ func (p pair) check(line string) {
 	default:
 		var want string
 		var plainErr error
-		if run := func() { want, plainErr = p.run(p.plain, sql, params, ordered) }; mode == "error" {
+		if run := func() { want, plainErr = p.run(p.plain, sql, params, ordered) }; mode == "error" || mode == "undone" {
 			run()
 		} else {
 			p.auditor.Watch(p.plain, sql, run)
 		}
-		if got != want || (plainErr != nil) != (mode == "error") {
+		if got != want || mode != "undone" && (plainErr != nil) != (mode == "error") {
 			p.t.Errorf("%s\ngot:  %.600s\nwant: %.600s", sql, got, want)
 		}
 	}

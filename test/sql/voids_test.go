@@ -34,7 +34,7 @@ func TestACallWithVoidParameters(t *testing.T) {
 		}{
 			{"SELECT * FROM coins_in($1, $2) AS result", 100 * k}, {"SELECT * FROM spend_coin($2, $1) AS result", 100*k - 1},
 			{"CALL add_coin($2, $1)", 100 * k}, {"SELECT * FROM note_purse($1, $2) AS result", k},
-			{"SELECT max(coins_in($1, id)) FROM purses WHERE id <= $2", 100 * k},
+			{"SELECT max(coins_in($1, id)) FROM purses WHERE id <= $2", 100 * k}, {"SELECT all_coins($1), $2", 7800},
 		} {
 			if got, err := call(want.sql, k, void); err != nil || got != strconv.Itoa(want.value) {
 				t.Fatalf("%s gave %q and %v for %d", want.sql, got, err, k)
@@ -48,7 +48,7 @@ func TestACallWithVoidParameters(t *testing.T) {
 		t.Errorf("%d notes are left", n)
 	}
 	for sql, first := range map[string]uint32{
-		"SELECT all_coins($1), $2": void, "SELECT coins_in($1::void, $2)": 0, "SELECT $1::void, coins_in($1, $2)": 0,
+		"SELECT coins_in($1::void, $2)": 0, "SELECT $1::void, coins_in($1, $2)": 0,
 	} {
 		_, err := call(sql, 1, first)
 		testcluster.WantError(t, err, "0A000")

@@ -32,8 +32,8 @@ func TestCodeThatHasSentOutputSeesTheDistributionThatItWaitsFor(t *testing.T) {
 			s := setUp(t, withTurns)
 			s.plain()
 			s.do("CREATE PROCEDURE @t_job() LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'starting'; UPDATE @t_plain SET n = 1; END $$")
-			// Planned again, the code is one that no single shard can run.
-			if _, code := s.behind("SELECT create_distributed_table('@t_plain', 'id')", call); code != "0A000" {
+			// Planned again, the code calls for the rows of all shards.
+			if _, code := s.behind("SELECT create_distributed_table('@t_plain', 'id')", call); code != "" || s.do("SELECT sum(n) FROM @t_plain") != "100" {
 				t.Errorf("the call ended with %q, and changed %s of 100 rows", code, s.do("SELECT sum(n) FROM @t_plain"))
 			}
 		})

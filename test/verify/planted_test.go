@@ -61,6 +61,10 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/globalkey/enforce.go", `const keyShare = " FOR KEY SHARE OF t"`, `const keyShare = ""`,
 	threeShards, []history.Check{history.Keys},
 }, {
+	"an exception handler undoes only its own shard's work",
+	"internal/gateway/calls/marks.go", "return m.Txn.RollbackTo(m.name(i))", "return nil",
+	threeShards, []history.Check{history.Keys},
+}, {
 	"a lookup stays on the shard of the entry",
 	"internal/gateway/execute/lookup.go", "return r.env.Catalog.Ranges.Shard(l.entry.Owner)", "return l.find.Shard",
 	threeShards, []history.Check{history.Keys},

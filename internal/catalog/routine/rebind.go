@@ -51,9 +51,13 @@ func (c *Code) Rebind(source, language string) string {
 
 // applied returns the source with edits that do not overlap.
 func applied(source string, edits []edit) string {
+	return inOrder(source, slices.SortedFunc(slices.Values(edits), func(a, b edit) int { return a.start - b.start }))
+}
+
+func inOrder(source string, edits []edit) string {
 	var out strings.Builder
 	done := 0
-	for _, e := range slices.SortedFunc(slices.Values(edits), func(a, b edit) int { return a.start - b.start }) {
+	for _, e := range edits {
 		out.WriteString(source[done:e.start] + e.text)
 		done = e.end
 	}

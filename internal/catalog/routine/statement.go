@@ -346,6 +346,8 @@ var (
 	notifyText = regexp.MustCompile(`(?i)^\s*(notify|listen)\s`)
 )
 
+const runTimeSQL = "runs SQL that is only known at run time"
+
 // addExecute reads EXECUTE, given a SELECT of its string. All that can be told is whether the string starts as DDL does.
 func (c *Code) addExecute(sql string) {
 	c.add(sql)
@@ -365,6 +367,6 @@ func (c *Code) addExecute(sql string) {
 	case notifyText.MatchString(text):
 		c.Unshared = "runs NOTIFY or LISTEN through EXECUTE"
 	default:
-		c.mayDoAnything("runs SQL that is only known at run time")
+		c.mayDoAnything(runTimeSQL)
 	}
 }

@@ -5,9 +5,10 @@ BEGIN
   RAISE feature_not_supported USING MESSAGE = message, HINT = hint;
 END $$;
 
--- The role whose rights count, as seen from inside a SECURITY DEFINER function.
+-- The role whose rights count, as seen from inside a SECURITY DEFINER function. That of a call's statement comes with the clock.
 CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
-  RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
+  RETURN coalesce(convert_from(decode(nullif(split_part(current_setting('backtrace_functions'), ',', 8), ''), 'hex'), 'UTF8')::name,
+    nullif(current_setting('role'), 'none')::name, session_user);
 
 -- The users' relations on which this transaction has more than a reader's lock, dropped ones included.
 CREATE FUNCTION sluice.locked() RETURNS oid[] LANGUAGE plpgsql AS $$
@@ -53,9 +54,6 @@ BEGIN
     FROM pg_class WHERE oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');
   PERFORM sluice.refuse('temporary objects are not supported', 'Create it in an ordinary schema. Sessions share backends.')
     FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema();
-  -- Such a trigger runs during COMMIT, where it could turn replication off for that commit.
-  PERFORM sluice.refuse(format('trigger %I is deferrable, which is not supported', tgname), 'Make it NOT DEFERRABLE.')
-    FROM pg_trigger t WHERE tgdeferrable AND tgfoid >= 16384 AND NOT tgisinternal;
   -- No dependency records such a call, so the setting would stay on the backend for other sessions.
   PERFORM sluice.refuse(format('%I calls set_config, which is not supported', name), 'Call it through a function of your own.')
     FROM (SELECT conname, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
@@ -70,7 +68,7 @@ BEGIN
   END IF;
   PERFORM sluice.admit_owners(), sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
   PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins(), sluice.make_runners();
-  PERFORM sluice.guard_additive(), sluice.watch_publications();
+  PERFORM sluice.guard_additive(), sluice.watch_publications(), sluice.make_steppers();
 END $$;
 
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -132,9 +132,12 @@ BEGIN
     'KeyNumber', placement.objsubid,
     'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', sluice.describe_references(target),
+    'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' ELSE 'After' END, tgtype & 60)
+      FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc),
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
         'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
+        'Deferrable', nullif(tgdeferrable, false),
         'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
@@ -188,6 +191,8 @@ BEGIN
     'Names', proargnames, 'HasOutputs', proargmodes && '{o,b,t}', 'Result', prorettype::bigint,
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::bigint),
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
+    'Results', (SELECT array_agg(t::bigint ORDER BY n) FROM unnest(proallargtypes, proargmodes) WITH ORDINALITY AS a (t, mode, n) WHERE mode IN ('o', 'b', 't')),
+    'Clauses', (SELECT array_agg(lower(split_part(setting, '=', 1))) FROM unnest(proconfig) AS c (setting)),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'StringsClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE setting ~* '^standard_conforming_strings=(?!(on|true)$)' LIMIT 1),
     'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),

@@ -79,6 +79,8 @@ type Config struct {
 	// Check may refuse the value of each field in Checked.
 	Check   func(field int, value []byte) error
 	Checked []int
+	// Routed, unless nil, is told the shard of each row in turn.
+	Routed func(shard int)
 }
 
 // Router takes the input of one COPY, in pieces of any size. After an error it must not be used, except for Locate.
@@ -342,7 +344,9 @@ func (r *Router) send(hash uint64, data, original []byte, found row, line int64)
 		style = undecided
 	}
 	l.lines.add(line, found.lines(style), len(data))
-	l.data = append(l.data, data...)
+	if l.data = append(l.data, data...); r.config.Routed != nil {
+		r.config.Routed(shard)
+	}
 	if !r.open {
 		if r.unsent += len(data); r.unsent < smallInput {
 			return nil

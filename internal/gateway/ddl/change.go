@@ -239,6 +239,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.repair(); err != nil {
 		return err
 	}
+	if err := c.keepCues(); err != nil {
+		return err
+	}
 	if err := c.keepCrossings(); err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ func (d everyCopy) add(e *execution, step *physical.Step, results pgwire.Formats
 	for i, t := range e.run.resolve(&step.Route) {
 		e.supply(step, e.tables, t.shard)
 		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
-		// At READ COMMITTED the copies share a snapshot only if they start together.
-		if i > 0 && !e.run.env.txn.ReadsCommitted() {
+		// At READ COMMITTED the copies share a snapshot only if they start together. A trigger's calls must find them all written.
+		if i > 0 && !e.run.env.txn.ReadsCommitted() && !e.query.Calls {
 			c.rest = append(c.rest, e.part(s, t))
 		} else {
 			e.addPart(parts, s, t)

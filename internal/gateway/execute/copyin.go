@@ -36,6 +36,8 @@ type copyIn struct {
 	numbering numbering
 	sight     copySight
 
+	// owners has the shard of each row of the open round, if its triggers may call.
+	owners []int
 	// partOf maps a shard to its part in the open round.
 	partOf    []int
 	count     int64
@@ -131,6 +133,9 @@ func (c *copyIn) planRouting(j *job) (err error) {
 		if at != config.KeyField && (objects[at] || c.readsClock(name)) {
 			config.Checked = append(config.Checked, at)
 		}
+	}
+	if c.plan.Calls {
+		config.Routed = func(shard int) { c.owners = append(c.owners, shard) }
 	}
 	fixed := c.fixedColumns()
 	c.planSight(&config, fixed)
@@ -319,7 +324,13 @@ func (c *copyIn) Open(shards []int) error {
 	s := txn.Statement{Statement: shardwire.Statement{SQL: c.sql, Effect: c.plan.Effect, Access: c.plan.Access, Options: shardwire.CopiesIn | shardwire.Once}}
 	for i, shard := range shards {
 		c.partOf[shard] = i
+		if c.plan.Calls {
+			s.Options, s.Nesting = shardwire.Once, &shardwire.Nesting{MayCall: true, Copies: true}
+		}
 		r.queue(c.part(s, target{shard: shard, keys: shardwire.Keys{All: true}}))
+	}
+	if c.plan.Calls {
+		return nil
 	}
 	return r.send(txn.Batch{More: true, CopySees: c.sight.copySees})
 }
@@ -331,7 +342,11 @@ func (c *copyIn) Write(shard int, data []byte) (err error) {
 		to = len(c.partOf)
 	}
 	for i := from; i < to && err == nil; i++ {
-		err = c.run.batch.CopyData(i, data)
+		if c.plan.Calls {
+			err = c.keepInput(i, data)
+		} else {
+			err = c.run.batch.CopyData(i, data)
+		}
 	}
 	return c.locate(err)
 }
@@ -339,10 +354,8 @@ func (c *copyIn) Write(shard int, data []byte) (err error) {
 // Close implements copyin.Target.
 func (c *copyIn) Close() error {
 	r := c.run
-	for i := range r.parts {
-		if err := r.batch.CopyEnd(i); err != nil {
-			return c.locate(err)
-		}
+	if err := c.endInput(); err != nil {
+		return c.locate(err)
 	}
 	if err := c.keepNotices(); err != nil {
 		return err
@@ -367,6 +380,18 @@ func (c *copyIn) Close() error {
 		}
 	}
 	return r.endBatch()
+}
+
+func (c *copyIn) endInput() error {
+	if c.plan.Calls {
+		return c.sendWithInput()
+	}
+	for i := range c.run.parts {
+		if err := c.run.batch.CopyEnd(i); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // locate has a shard's error speak of the client's input.

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -8,28 +9,51 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// CheckDeferred must come before a commit. It checks the deferred constraints that span shards, which would stop the commit otherwise.
+// CheckDeferred must come before a commit. It fires the deferred triggers, and checks the deferred
+// constraints that span shards. Either would stop the commit otherwise. The triggers' calls may defer further checks.
 func (x *Executor) CheckDeferred(env *Env) error {
-	if len(env.deferring) == 0 {
-		return nil // as for nearly every commit, and sorting nothing allocates
+	for len(env.deferring) > 0 {
+		shards := slices.DeleteFunc(slices.Sorted(maps.Keys(env.deferring)), func(shard int) bool { return !env.txn.Reached(shard) })
+		if env.deferring = nil; len(shards) == 0 {
+			return nil
+		}
+		if err := x.fireDeferred(env, shards); errors.Is(err, txn.ErrStaleSchema) {
+			return txn.RestartOutdated()
+		} else if err != nil {
+			return err
+		}
 	}
-	shards := slices.DeleteFunc(slices.Sorted(maps.Keys(env.deferring)), func(shard int) bool { return !env.txn.Reached(shard) })
-	if env.deferring = nil; len(shards) == 0 {
-		return nil
+	return nil
+}
+
+func (x *Executor) fireDeferred(env *Env, shards []int) error {
+	p, err := x.called.Plan(env.Context, env.Catalog, nil, "SET CONSTRAINTS ALL IMMEDIATE")
+	if err != nil {
+		return err
+	}
+	q := p.Statement.(*plan.Query)
+	s := shardwire.Statement{SQL: p.SQL, Effect: q.Effect, Access: q.Access}
+	if s.Access.Writes == "" {
+		s.Access.Refers = env.Catalog.Tables(env.Catalog.DeferredParents(), catalog.Refers)
 	}
 	r := &Run{x: x, session: env, env: *env}
+	r.allowCalls(q.Calls)
 	r.keyWrites = r.newKeyWrites()
-	r.keyWrites.shards = shards
+	if r.keyWrites.shards = shards; q.AsksTime {
+		r.times, r.keyWrites.acting = env.Times(true), true
+	}
+	if err := r.checkUnchanged(q.Reached...); err != nil {
+		return err
+	}
 	parts := make([]txn.Statement, len(shards))
 	for i, shard := range shards {
-		parts[i] = txn.Statement{Statement: plan.FireDeferred(), Shard: shard, Joined: i > 0}
-		parts[i].Access.Refers = env.Catalog.Tables(env.Catalog.DeferredParents(), catalog.Refers)
+		parts[i] = txn.Statement{Statement: s, Shard: shard, Joined: i > 0}
 	}
-	if _, err := r.sendSequel(parts); errors.Is(err, txn.ErrStaleSchema) {
-		return txn.RestartOutdated()
-	} else if err != nil {
+	notices, err := r.sendSequel(parts)
+	if err = cmp.Or(env.Host.Notify(slices.Concat(notices...)), err); err != nil {
 		return err
 	}
 	return r.checkGlobalKeys()

@@ -42,6 +42,8 @@ type Executor struct {
 	runs    sync.Pool
 	// describing has the descriptions under way that sessions share.
 	describing singleflight.Group
+	// called has the plans of the statements that stored code calls for.
+	called plan.Cache
 }
 
 // New returns an Executor.
@@ -72,13 +74,19 @@ type Env struct {
 
 	// deferring has the shards on which the transaction may have deferred the check of a key that spans shards.
 	deferring map[int]bool
+	// nesting is txn, for what only the calls of stored code need of it.
+	nesting *txn.Txn
+	// caller is nil for a client's own statement. Any other lies within depth calls, and has other Settings than sessionSettings.
+	caller          *caller
+	depth           int
+	sessionSettings shardwire.Settings
 	// near is one more than the shard last used alone, or zero.
 	near int
 }
 
 // NewEnv returns the Env of a session whose transactions run in t.
 func NewEnv(t *txn.Txn, role string, host Host) Env {
-	return Env{txn: onShards{t}, Role: role, Host: host}
+	return Env{txn: onShards{t}, nesting: t, Role: role, Host: host}
 }
 
 // anyShard picks a shard for work that any can do: the last one used, where the transaction may already be.
@@ -105,6 +113,8 @@ type Host interface {
 	// KeepNotices buffers a COPY's notices until its end, and KeptNotices returns the next of them, or nil.
 	KeepNotices(messages []byte) error
 	KeptNotices() ([]byte, error)
+	// Notify gives the client notices that belong to no statement's result.
+	Notify(messages []byte) error
 	// Stage returns an empty queue, which counts toward the gateway's budget of memory and disk until the caller empties it.
 	Stage() *boundary.Queue
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.

@@ -94,7 +94,9 @@ func (e *execution) announce(steps []*physical.Step) (parts []txn.Statement) {
 			continue
 		}
 		route, effect := step.Route, step.Effect
-		if step.Polls {
+		if e.query.Calls {
+			effect = shardwire.RunsCode
+		} else if step.Polls {
 			effect = e.effect(step)
 		}
 		if d, ok := step.Dispatch.(*physical.Deal); ok && !d.AndRoute {

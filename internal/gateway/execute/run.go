@@ -43,6 +43,8 @@ type Run struct {
 	checksKeys bool
 	// keyWrites is set if the batch's one statement may change a global key.
 	keyWrites *keyWrites
+	// owners is the shard of each row of the batch's last step, if those have an order.
+	owners []int
 	// times is set once a statement of the batch may ask a shard for the time.
 	times shardwire.Times
 	// planning is among the options of each part of the query that was added last.
@@ -238,7 +240,7 @@ func (r *Run) commitsNext() bool { return r.commit && r.unsent == len(r.statemen
 func (r *Run) clear() {
 	if r.keyWrites != nil {
 		r.keyWrites.result.drop()
-		r.keyWrites = nil
+		r.keyWrites, r.env.txn = nil, r.session.txn
 	}
 	clear(r.jobs)
 	r.jobs, r.current, r.hashes, r.times = r.jobs[:0], 0, r.hashes[:0], shardwire.Times{}
@@ -255,6 +257,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 		r.times = r.env.Times(r.times.Session != "" || s.Plan.AsksSession())
 	}
 	r.planning = 0
+	r.allowCalls(first && s.Plan.Calls())
 	var query *plan.Query
 	switch statement := s.Plan.Statement.(type) {
 	case *plan.Query:

@@ -26,11 +26,6 @@ func Action(cat *catalog.Catalog, write string) (shardwire.Statement, error) {
 	return s, nil
 }
 
-// FireDeferred returns a statement that runs the checks which a shard has deferred. The caller adds the tables that they may refer to.
-func FireDeferred() shardwire.Statement {
-	return shardwire.Statement{SQL: "SET CONSTRAINTS ALL IMMEDIATE", Effect: shardwire.Writes, Access: ConstraintsAccess()}
-}
-
 // Reached returns the relations whose rows a statement may use.
 func (p *Plan) Reached() []uint32 {
 	switch s := p.Statement.(type) {

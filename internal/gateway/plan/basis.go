@@ -42,9 +42,9 @@ func (b *Basis) WrittenBy(cat *catalog.Catalog, p *Plan) bool {
 	}
 	switch s := p.Statement.(type) {
 	case *Query:
-		return s.Effect != shardwire.Reads && b.writtenWith(cat, &s.Access, s.Reached)
+		return s.Effect != shardwire.Reads && b.writtenWith(cat, &s.Access, s.Reached, s.Calls)
 	case *CopyIn:
-		return b.writtenWith(cat, &s.Access, s.Reached)
+		return b.writtenWith(cat, &s.Access, s.Reached, s.Calls)
 	case *Explain:
 		return s.Analyze && b.WrittenBy(cat, s.Plan)
 	case *DDL:
@@ -53,9 +53,9 @@ func (b *Basis) WrittenBy(cat *catalog.Catalog, p *Plan) bool {
 	return false
 }
 
-func (b *Basis) writtenWith(cat *catalog.Catalog, access *shardwire.Access, reached []uint32) bool {
+func (b *Basis) writtenWith(cat *catalog.Catalog, access *shardwire.Access, reached []uint32, calls bool) bool {
 	writes := access.Writes
-	if !access.Shares() {
+	if !access.Shares() || calls {
 		writes = shardwire.AllTables
 	}
 	return b.Temporary && writes.Meets(shardwire.UnknownTables) ||

@@ -144,6 +144,9 @@ func (s source) block(node *pg.Node, code string) (Statement, error) {
 	if u.Syntax != "" && u.Reach == catalog.Unknown && sqltext.Version() <= 17 { // a later grammar may take it
 		return nil, sqlerr.New("42601", "%s", u.Syntax)
 	}
+	if q := s.callingBlock(code, u); q != nil {
+		return q, checkSettings(q.Sets)
+	}
 	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints, textUse: textUse(u.Effects)}, checkSettings(u.Sets)
 }
 

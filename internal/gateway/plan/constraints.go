@@ -9,6 +9,10 @@ import (
 func (s source) setConstraints() *Query {
 	step := new(everyCopy(false))
 	step.SQL, step.Verbatim, step.Effect = s.sql, true, shardwire.Writes
+	if q := s.firingTriggers(); q != nil {
+		q.Whole.Route = step.Route
+		return q
+	}
 	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess(),
 		ChangesGlobalKeys: s.catalog.Deferrable && len(s.catalog.TableKeys())+len(s.catalog.Crossings()) > 0}
 }

@@ -175,7 +175,7 @@ func (f *footprint) addCode(set tableSet, code catalog.Footprint) {
 			continue
 		}
 		f.add(set, oid)
-		if touch&catalog.Writes != 0 {
+		if touch&(catalog.Writes|catalog.CallWrites) != 0 {
 			f.add(f.changed, oid)
 			f.add(f.carried, oid)
 		}

@@ -55,6 +55,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	a.ownPID = tree.Any(node, func(n *pg.Node) bool { return slices.Contains(backendViews, n.GetRangeVar().GetRelname()) })
 	a.rewritten = a.supply(node)
 	a.rewritten = a.sumEstimates(node) || a.rewritten
+	a.rewritten = showOwnText(node) || a.rewritten
 	var err error
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, s.storesLiterals)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
-	q.ChangesGlobalKeys = a.catalog.ChangesGlobalKeys(a.reach.footprint)
+	q.ChangesGlobalKeys, q.Calls, q.CallsSteadily = a.leavesChecks(), a.reach.Calls, a.reach.CallsSteadily
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly

@@ -75,6 +75,14 @@ func (h host) KeepNotices(messages []byte) error {
 	return notices.store.Append(messages)
 }
 
+// Notify implements execute.Host.
+func (h host) Notify(messages []byte) error {
+	if len(messages) == 0 {
+		return nil
+	}
+	return h.send(messages, h.out.Result)
+}
+
 // Stage implements execute.Host.
 func (h host) Stage() *boundary.Queue { return new(h.server.config.Budget.NewQueue()) }
 

@@ -184,9 +184,15 @@ func (b *Backend) Admit(c Conduct) (queued int) {
 		b.QueueOwn(discardSequences)
 		queued++
 	}
-	b.history.record(l.Demand, l.current, c, declared)
-	l.traced = l.traced || !c.Traceless
+	b.Record(c)
 	return queued
+}
+
+// Record is Admit for a statement that runs inside another, which has been admitted for it too.
+func (b *Backend) Record(c Conduct) {
+	l := &b.loan
+	b.history.record(l.Demand, l.current, c, b.server.declarationsAt(l.Schema))
+	l.traced = l.traced || !c.Traceless
 }
 
 // unfinished reports whether Finish has anything to do.

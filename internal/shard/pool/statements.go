@@ -142,6 +142,11 @@ func (b *Backend) QueueDescribePortal() { b.out = pgwire.Append(b.out, 'D', []by
 // QueueExecute runs the statement just bound.
 func (b *Backend) QueueExecute() { b.out = pgwire.Append(b.out, 'E', []byte{0, 0, 0, 0, 0}) }
 
+// QueueCopyInput gives all its input to the COPY just executed.
+func (b *Backend) QueueCopyInput(data []byte) {
+	b.out = pgwire.Append(pgwire.Append(b.out, 'd', data), 'c', nil)
+}
+
 // QueueClosePortal lets go of the statement that ran last.
 func (b *Backend) QueueClosePortal() { b.out = pgwire.Append(b.out, 'C', []byte{'P', 0}) }
 

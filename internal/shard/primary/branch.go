@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shard/callback"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -49,6 +50,9 @@ type branch struct {
 	keptKeys uint64
 	// signature is zero until it has signed.
 	signature uint64
+	// line is nil until its code may call back, and clock is the latest that such a Request has had.
+	line  *callback.Line
+	clock string
 }
 
 // job is the state of the running Job that others may look at. It needs t.mu.
@@ -61,6 +65,8 @@ type job struct {
 	helpers            []int
 	pid                int
 	interrupted, bound bool
+	// isStep says that PL/pgSQL runs its statement.
+	isStep bool
 	// awaitsVerdict is set from Produced until Pass or Drop.
 	awaitsVerdict, passed bool
 	pumpStopped           bool

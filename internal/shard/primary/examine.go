@@ -51,8 +51,7 @@ func (p *pipeline) queueSignature() {
 		p.signature = p.t.examiner.signatures.Add(1)
 	}
 	const sign = "SELECT pg_catalog.pg_logical_emit_message(true, '" + takeover.SignaturePrefix + "', $1::pg_catalog.bytea)"
-	p.backend.QueueOwn(sign, binary.BigEndian.AppendUint64(nil, p.signature))
-	p.skip(1)
+	p.own(ignored, sign, binary.BigEndian.AppendUint64(nil, p.signature))
 }
 
 // startExaminer comes before the term's first snapshot.

@@ -135,6 +135,8 @@ func (t *term) inspected(seen *inspection) {
 	if b.job.serial != seen.job || b.job.executing == nil {
 		return
 	}
+	// A step is never bound, but one that waits for a row has its snapshot.
+	seen.WasBound = seen.WasBound || b.job.isStep && seen.Blocked && !seen.OnTable
 	if seen.helpers != nil {
 		b.job.helpers = seen.helpers
 	}

@@ -237,7 +237,7 @@ func (b *branch) putBackend() (pid int) {
 		backend.Finish() // the core takes it that all locks are gone
 	}
 	pid = backend.PID()
-	if b.Result.Open = !backend.Broken() && backend.InTransaction(); !b.Result.Open {
+	if b.Result.Open = !backend.Broken() && (backend.InTransaction() || b.line.Waiting()); !b.Result.Open {
 		b.backend = nil
 		b.pool.Put(backend)
 	}

@@ -3,7 +3,6 @@ package primary
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
@@ -68,8 +67,12 @@ func (p *pipeline) skip(n int) {
 	}
 }
 
-func (p *pipeline) own(kind step, sql string) {
-	p.backend.QueueOwn(sql)
+func (p *pipeline) own(kind step, sql string, params ...[]byte) {
+	if p.line.Waiting() {
+		p.orderOwn(sql, params)
+	} else {
+		p.backend.QueueOwn(sql, params...)
+	}
 	p.steps = append(p.steps, kind)
 }
 
@@ -80,15 +83,19 @@ func (p *pipeline) once(kind step, sql string) {
 
 // runPipeline runs the Job on the branch's backend, and fills in the Result.
 func (b *branch) runPipeline() {
-	x := relay{pipeline: pipeline{branch: b}}
+	x := relay{pipeline: pipeline{branch: b}, replies: b.backend}
 	x.steps = x.few[:0]
 	if b.backend.Broken() {
 		b.Result.Failure = lostConnection()
 		return
 	}
+	if b.involvesCalls() {
+		b.runCallingJob()
+		return
+	}
 	f := x.queueBegin()
 	if f == nil {
-		f = x.queueStatements()
+		f = x.queueStatements(0, len(b.Job.Statements))
 	}
 	if f != nil {
 		b.backend.Close()
@@ -132,7 +139,7 @@ func (p *pipeline) queueBegin() *core.Failure {
 			p.skip(backend.QueueSettings(p.profile, false))
 		}
 		if job.Savepoint != 0 && job.End != core.Undo {
-			p.once(ignored, "SAVEPOINT undo"+strconv.Itoa(job.Savepoint))
+			p.once(ignored, "SAVEPOINT "+undoPoint(job.Savepoint))
 		}
 	case core.BeginNative:
 		if backend.InTransaction() {
@@ -170,11 +177,11 @@ func (p *pipeline) queueBegin() *core.Failure {
 	return nil
 }
 
-func (p *pipeline) queueStatements() *core.Failure {
+func (p *pipeline) queueStatements(from, to int) *core.Failure {
 	r, job, backend := p.Request, &p.Job, p.backend
 	untimed := job.Statements != nil && r.Times.Transaction != 0
 	recompiled := false
-	for i := range job.Statements {
+	for i := from; i < to; i++ {
 		s := &job.Statements[i]
 		if s.Options&shardwire.Rewinds != 0 {
 			recompiled = false
@@ -184,8 +191,7 @@ func (p *pipeline) queueStatements() *core.Failure {
 			recompiled = true
 		}
 		if untimed && s.Options&shardwire.Rewinds == 0 {
-			told := fmt.Appendf(nil, "%d,%d,%d,%d,%d,%s,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq, r.Times.Session, r.Times.Batch)
-			backend.QueueOwn("SELECT sluice.set_clock($1, $2)", told, p.t.token)
+			backend.QueueOwn("SELECT sluice.set_clock($1, $2)", clockOf(r), p.t.token)
 			p.skip(1)
 			untimed = false
 		}
@@ -208,8 +214,16 @@ func (p *pipeline) queueStatements() *core.Failure {
 	return nil
 }
 
+// clockOf returns what sluice.told gives.
+func clockOf(r *shardwire.Request) []byte {
+	return fmt.Appendf(nil, "%d,%d,%d,%d,%d,%s,%d", r.Times.Transaction, r.Times.Statement, r.Term, r.Attempt.Session, r.Attempt.Seq, r.Times.Session, r.Times.Batch)
+}
+
 func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Failure {
 	r, job, backend := p.Request, &p.Job, p.backend
+	if needsLine(s) {
+		return p.queueWithLine(position, s)
+	}
 	if s.Options&shardwire.Describe != 0 {
 		backend.QueueDescribe(s.SQL, s.ParamTypes)
 		p.steps = append(p.steps, step(position))
@@ -218,6 +232,11 @@ func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Fa
 	if r.Role != "" && s.Options&shardwire.Rewinds == 0 && job.Begin != core.BeginBare {
 		p.skip(backend.Admit(conduct(s)))
 	}
+	return p.queueExecution(position, s)
+}
+
+func (p *pipeline) queueExecution(position int, s *shardwire.Statement) *core.Failure {
+	r, job, backend := p.Request, &p.Job, p.backend
 	types, bind, schema := s.ParamTypes, s.Bind, r.Schema
 	if s.Options&shardwire.Once != 0 || job.ChangesSchema {
 		schema = 0
@@ -254,14 +273,9 @@ func queueBind(backend *pool.Backend, s *shardwire.Statement, types []uint32, bi
 	}
 }
 
-func (p *pipeline) queueEnd() {
+// queueFindings asks what the statements have locked and drawn.
+func (p *pipeline) queueFindings() {
 	job := &p.Job
-	if job.Settle && job.RanCode {
-		p.own(ignored, "CLOSE ALL")
-	}
-	if job.Settle {
-		p.own(ignored, "SET CONSTRAINTS ALL IMMEDIATE")
-	}
 	p.queueTableLocks()
 	if job.WantsLocks {
 		p.own(givesLocks, selectLocks)
@@ -272,6 +286,17 @@ func (p *pipeline) queueEnd() {
 	if job.WantsDrawn && !job.ChangesSchema { // DDL would take the read of a sequence's page for a draw
 		p.own(givesDrawn, pick(job.LacksSequences, selectDrawnByLocks, selectDrawn))
 	}
+}
+
+func (p *pipeline) queueEnd() {
+	job := &p.Job
+	if job.Settle && job.RanCode {
+		p.own(ignored, "CLOSE ALL")
+	}
+	if job.Settle {
+		p.own(ignored, "SET CONSTRAINTS ALL IMMEDIATE")
+	}
+	p.queueFindings()
 	if job.WantsXid {
 		p.own(givesXid, pick(job.End == core.Prepare, selectNewXid, selectXid))
 	}
@@ -284,7 +309,7 @@ func (p *pipeline) queueEnd() {
 	case core.Rollback:
 		p.own(ends, "ROLLBACK")
 	case core.Undo:
-		p.once(ends, "ROLLBACK TO undo"+strconv.Itoa(job.Savepoint))
+		p.once(ends, "ROLLBACK TO "+undoPoint(job.Savepoint))
 		p.skip(p.backend.QueueSettings(p.profile, true))
 	case core.Prepare:
 		crashpoint.Reach("participant-before-prepare")

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shard/callback"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
@@ -17,6 +18,7 @@ import (
 // relay carries one pipeline's replies from the backend to the gateway, and into the Job's Result.
 type relay struct {
 	pipeline
+	replies replies
 	// at is the step whose replies come next.
 	at int
 	// dropping says that no more rows are wanted, and stopped that the End has surely not run.
@@ -68,7 +70,7 @@ func (x *relay) read() {
 			x.backend.Push()
 			x.flush()
 		}
-		m, err := x.backend.Next()
+		m, err := x.replies.Next()
 		if err != nil {
 			if x.Result.Failure == nil {
 				x.lookForCrash(err)
@@ -85,6 +87,8 @@ func (x *relay) read() {
 			return
 		case kind == 'E':
 			x.failed(current, sqlerr.Decode(m.Body()))
+		case callback.IsReport(m):
+			x.refuseCall(m)
 		case current >= 0:
 			x.users(int(current), m)
 		case kind == 'D':
@@ -101,7 +105,7 @@ func (x *relay) due() bool {
 	if gathered == 0 || x.Job.Statements == nil {
 		return false
 	}
-	return gathered >= rowsPerFrame || !x.backend.Buffered() && (x.Result.Outputs > 0 || x.Request.Flags.Has(shardwire.Prompt))
+	return gathered >= rowsPerFrame || !x.replies.Buffered() && (x.Result.Outputs > 0 || x.Request.Flags.Has(shardwire.Prompt))
 }
 
 // users handles a message of the user's statement at a position.
@@ -119,7 +123,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 		if s.Options&shardwire.Describe != 0 {
 			x.at++
 		}
-	case 'D', 'd', 't', 'H', 'c':
+	case 'D', 'd', 't', 'H', 'c', shardwire.CallbackType:
 	case 'N':
 		if isFarewell(m) { // rows that wait for a proof would keep any blame from the gateway
 			x.dropping = true

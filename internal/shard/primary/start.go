@@ -63,6 +63,7 @@ func (t *term) start() error {
 		{"install schema sluice", t.install},
 		{"check whose data this is", t.assume},
 		{"follow the WAL", t.startExaminer},
+		{"open the desk for calls", t.openOrders},
 		{"start the core", t.startCore},
 		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/cores"
+	"github.com/sluicedb/sluice/internal/shard/callback"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/heat"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
@@ -36,6 +37,7 @@ type term struct {
 	holding   *pool.Pool
 	db        *pgxpool.Pool
 	outcomes  *outcome.Store
+	orders    *callback.Orders
 
 	calls    atomic.Int32
 	sweep    sweep

@@ -2,101 +2,32 @@ package sequence
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/sluicedb/sluice/internal/draw"
-	"github.com/sluicedb/sluice/internal/socket"
+	"github.com/sluicedb/sluice/internal/shard/desk"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-const (
-	// The socket is where sluice.fetch_value looks for it. Only PostgreSQL's user can enter that directory, and copies leave out its contents.
-	socketDir  = "pg_stat_tmp"
-	socketName = ".s.PGSQL.1"
-	// maxSilence is how long a backend may wait before it is let to look for a cancel.
-	maxSilence = 50 * time.Millisecond
-	// maxQuestion is far above a number and a quoted name.
-	maxQuestion = 4096
-	// A statement gets this share of what it has had already, so that it leaves at most that many unused.
-	aheadShare = 8
-)
+// A statement gets this share of what it has had already, so that it leaves at most that many unused.
+const aheadShare = 8
 
-// openDesk answers the local backends, in as much of PostgreSQL's protocol as dblink needs.
-// A query is "STATEMENT NAME", or "wait" to go on waiting. Its command tag is {first,step,count}, or {} for "not yet".
+// openDesk answers sluice.fetch_value. A query is "STATEMENT NAME", or "wait" to go on waiting.
+// Its command tag is {first,step,count}, or {} for "not yet".
 func openDesk(ctx context.Context, dataDir string, values *batcher) error {
-	// The directory's own path may be too long for a socket.
-	dir, err := os.Open(filepath.Join(dataDir, socketDir))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	path := fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketName)
-	_ = os.Remove(path) // Listen reports one that stays
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
-	if err != nil {
-		return err
-	}
-	listener.SetUnlinkOnClose(false)
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	go accept(ctx, listener, values)
-	return os.Chmod(path, 0o666)
-}
-
-func accept(ctx context.Context, listener net.Listener, values *batcher) {
-	for ctx.Err() == nil {
-		conn, err := acceptLocal(listener)
-		if err != nil {
-			time.Sleep(retryPause) // as when the node is out of files
-			continue
+	return desk.Open(ctx, dataDir, desk.Sequences, func() desk.Clerk {
+		v := visitor{values: values, answers: make(chan draw.Answer, 1), silence: time.NewTimer(desk.MaxSilence), given: map[string]int{}}
+		return func(query string, send func(pgproto3.BackendMessage)) {
+			if statement, name, asks := strings.Cut(query, " "); asks {
+				v.ask(statement, name)
+			}
+			send(v.await())
 		}
-		go func() {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			_ = converse(pgproto3.NewBackend(conn, conn), values) // the backend reports a broken connection
-		}()
-	}
-}
-
-func acceptLocal(listener net.Listener) (*socket.Local, error) {
-	conn, err := listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return socket.TakeLocal(conn)
-}
-
-func converse(wire *pgproto3.Backend, values *batcher) error {
-	wire.SetMaxBodyLen(maxQuestion)
-	if _, err := wire.ReceiveStartupMessage(); err != nil {
-		return err
-	}
-	wire.Send(&pgproto3.AuthenticationOk{})
-	wire.Send(&pgproto3.ParameterStatus{Name: "client_encoding", Value: "UTF8"})
-	wire.Send(&pgproto3.BackendKeyData{SecretKey: make([]byte, 4)})
-	v := visitor{values: values, answers: make(chan draw.Answer, 1), silence: time.NewTimer(maxSilence), given: map[string]int{}}
-	for {
-		wire.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
-		if err := wire.Flush(); err != nil {
-			return err
-		}
-		message, err := wire.Receive()
-		query, ok := message.(*pgproto3.Query)
-		if !ok {
-			return errors.Join(err, errors.New("expected a query"))
-		}
-		if statement, name, asks := strings.Cut(query.String, " "); asks {
-			v.ask(statement, name)
-		}
-		wire.Send(v.await())
-	}
+	})
 }
 
 // visitor is one backend at the desk.
@@ -126,7 +57,7 @@ func (v *visitor) ask(statement, name string) {
 }
 
 func (v *visitor) await() pgproto3.BackendMessage {
-	v.silence.Reset(maxSilence)
+	v.silence.Reset(desk.MaxSilence)
 	defer v.silence.Stop()
 	var got draw.Answer
 	select {

@@ -85,9 +85,9 @@ CREATE FUNCTION write_post(t int, who int) RETURNS void LANGUAGE sql AS 'INSERT 
 SELECT write_post(1, 4)
 error: SELECT write_post(1, 3)
 CREATE FUNCTION try_vote(t int) RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO vote VALUES (t, 'x'); EXCEPTION WHEN foreign_key_violation THEN END$$
-refused: SELECT try_vote(1)
+undone: SELECT try_vote(1)
 CREATE FUNCTION leave(who int) RETURNS void LANGUAGE sql AS 'DELETE FROM person WHERE id = who'
-refused: SELECT leave(4)
+undone: SELECT leave(4)
 
 -- Changes of the schema
 CREATE TABLE note (k int, post bigint, at timestamptz, code char(3), amount numeric)

@@ -18,15 +18,15 @@ SELECT spend('x', 'bob', 2)
 error: SELECT spend('x', 'ann', 20)
 SELECT holder, spend('all', holder, 1) FROM purse
 SELECT holder, coins_of(holder), (SELECT sum(coins) FROM purse_line l WHERE l.holder = p.holder) FROM purse p
-refused: SELECT hand_over('ann', 'bob')
-refused: SELECT two_purses('x', 'y')
-refused: SELECT rename_purse('di', 'y')
+undone: SELECT hand_over('ann', 'bob')
+undone: SELECT two_purses('x', 'y')
+undone: SELECT rename_purse('di', 'y')
 CREATE SEQUENCE tickets
 CREATE FUNCTION ticket() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('tickets') $$
 CREATE FUNCTION blank_line(who text) RETURNS void LANGUAGE sql AS 'INSERT INTO purse_line (holder) VALUES (who)'
 SELECT blank_line('ann')
 ALTER TABLE purse_line ALTER coins SET DEFAULT ticket()
-refused: SELECT blank_line('ann')
+undone: SELECT blank_line('ann')
 
 -- CALL and PL/pgSQL count output arguments.
 CREATE PROCEDURE look(OUT n int, who text, memo text) LANGUAGE plpgsql AS 'BEGIN SELECT coins INTO n FROM purse WHERE holder = $2; END'
@@ -57,11 +57,11 @@ SELECT spent(p.*) FROM purse p WHERE holder = 'bob'
 refused: SELECT spent(('bob', 1)) FROM purse
 refused: SELECT spent($1) with (bob,1)
 refused: SELECT a.spent, b.spent FROM purse a, purse b
-refused: SELECT swapped(p) FROM purse p
-refused: SELECT p.rank_of FROM purse p
+undone: SELECT swapped(p) FROM purse p
+undone: SELECT p.rank_of FROM purse p
 refused: SELECT (p).rank_of FROM purse p
 refused: SELECT (upper(holder)).coins_of, (holder).coins_of FROM purse
-refused: SELECT rank_by_key('ann')
+undone: SELECT rank_by_key('ann')
 
 CREATE FUNCTION frozen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no %', TG_OP; END $$
 CREATE TRIGGER frozen BEFORE UPDATE ON purse_line EXECUTE FUNCTION frozen()
@@ -98,8 +98,8 @@ CREATE FUNCTION by_other_type(a int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLA
 CREATE FUNCTION by_domain(a int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v tens := a; BEGIN RETURN (SELECT sum(k) FROM rounded WHERE k = v); END $$
 CREATE FUNCTION by_argument(a tens) RETURNS bigint LANGUAGE sql AS $$ SELECT sum(k) FROM rounded WHERE k = a $$
 SELECT by_own_type(14)
-refused: SELECT by_other_type(14)
-refused: SELECT by_domain(14)
+undone: SELECT by_other_type(14)
+undone: SELECT by_domain(14)
 SELECT by_argument(14)
 SELECT by_argument(27)
 SELECT by_argument('33')

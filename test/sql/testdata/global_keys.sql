@@ -97,7 +97,7 @@ INSERT INTO locker VALUES (1, 11) ON CONFLICT (club, number) DO UPDATE SET numbe
 error: INSERT INTO locker VALUES (2, 12) ON CONFLICT ON CONSTRAINT locker_club_number_key DO UPDATE SET number = 21
 refused: INSERT INTO patrons VALUES (2, 13) ON CONFLICT (number) DO NOTHING
 CREATE FUNCTION quietly(c int) RETURNS void LANGUAGE sql AS 'INSERT INTO locker VALUES (2, c) ON CONFLICT DO NOTHING'
-refused: SELECT quietly(13)
+undone: SELECT quietly(13)
 CREATE FUNCTION guardedly(c int) RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM enrol(c, 1); EXCEPTION WHEN SQLSTATE '23505' THEN END$$
 refused: SELECT guardedly(13)
 CREATE OR REPLACE FUNCTION guardedly(c int) RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM enrol(c, 1); EXCEPTION WHEN division_by_zero OR OTHERS THEN END$$

@@ -121,16 +121,16 @@ sluice: SELECT create_reference_table('venue')
 CREATE TABLE event (k int, id int GENERATED ALWAYS AS IDENTITY, venue int REFERENCES venue)
 sluice: SELECT create_distributed_table('event', 'k')
 CREATE FUNCTION hold(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM venue WHERE id = $1 FOR UPDATE'
-refused: SELECT hold(1)
+undone: SELECT hold(1)
 CREATE FUNCTION hold_all() RETURNS void LANGUAGE sql AS 'LOCK venue'
 refused: SELECT hold_all()
-refused: DO $$BEGIN PERFORM FROM venue FOR UPDATE; END$$
+undone: DO $$BEGIN PERFORM FROM venue FOR UPDATE; END$$
 CREATE FUNCTION share(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM venue WHERE id = $1 FOR SHARE'
 SELECT share(1)
 CREATE FUNCTION force(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO event VALUES (key, 7); END'
-refused: SELECT force(2)
+undone: SELECT force(2)
 CREATE FUNCTION renumber(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN UPDATE event SET id = 7 WHERE k = key; END'
-refused: SELECT renumber(2)
+undone: SELECT renumber(2)
 CREATE FUNCTION book(key int) RETURNS void LANGUAGE plpgsql AS
  'BEGIN INSERT INTO event VALUES (key, DEFAULT); INSERT INTO event OVERRIDING SYSTEM VALUE VALUES (key, 70); INSERT INTO event SELECT key; END'
 SELECT book(2)

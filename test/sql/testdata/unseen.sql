@@ -21,15 +21,15 @@ CREATE FUNCTION un_message(key text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RA
 CREATE FUNCTION un_rewrite() RETURNS tsquery LANGUAGE sql AS $$ SELECT ts_rewrite('a', 'SELECT cluster::tsquery, k::text::tsquery FROM un_t') $$
 CREATE VIEW un_hides AS SELECT query_to_xml('TABLE un_t', true, true, '') AS x
 CREATE FUNCTION un_through() RETURNS xml LANGUAGE sql AS 'SELECT x FROM un_hides'
-refused: SELECT un_then()
+undone: SELECT un_then()
 SELECT un_else(2), un_else(2) + 1
 SELECT un_else(7)
 refused: SELECT un_record()
-refused: SELECT un_escaped()
+undone: SELECT un_escaped()
 SELECT * FROM un_row(7)
 SELECT * FROM un_rows(8)
 SELECT un_atomic(9)
-refused: SELECT un_message('x')
+undone: SELECT un_message('x')
 refused: SELECT un_rewrite()
 refused: SELECT un_through()
 SELECT ts_rewrite('a & b'::tsquery, 'a', k::text::tsquery) FROM un_t
@@ -55,7 +55,7 @@ CREATE FUNCTION un_selects(x int) RETURNS bigint LANGUAGE sql AS 'SELECT (x).un_
 CREATE FUNCTION un_qualifies(x int) RETURNS bigint LANGUAGE sql AS 'SELECT g.un_atomic FROM generate_series(1, x) g'
 refused: SELECT (k + 1).un_all FROM un_t WHERE k = 1
 refused: SELECT g.un_all FROM generate_series(1, 1) g
-refused: SELECT un_selects(1)
+undone: SELECT un_selects(1)
 refused: SELECT un_qualifies(9)
 SELECT r.un_all, r.nextval FROM json_to_record('{"un_all": 1}') AS r (un_all int, nextval int)
 CREATE TYPE un_tally AS (count int, max int)

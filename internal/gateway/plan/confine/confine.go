@@ -19,7 +19,6 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
-	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -30,19 +29,20 @@ type Prover struct{}
 func (Prover) Function(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
 	p := newProof(c, f, row)
 	p.keysAreChecked = f.Declared || f.Trigger
-	return p.checkSteps()
+	return p.checkSteps(p.Steps)
 }
 
 // Stores implements catalog.Prover.
 func (Prover) Stores(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) string {
-	return newProof(c, f, row).checkSteps()
+	p := newProof(c, f, row)
+	return p.checkSteps(p.Steps)
 }
 
-func (p *proof) checkSteps() string {
+func (p *proof) checkSteps(steps []routine.Step) string {
 	if p.VariablesWin {
 		return "lets variables hide columns"
 	}
-	for _, s := range p.Steps {
+	for _, s := range steps {
 		if why := p.check(s); why != "" {
 			return why
 		}
@@ -95,17 +95,17 @@ func newProof(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation) *p
 }
 
 // bind returns nil for anything but one query, write or CALL. The planner's walks expect trees that PostgreSQL accepts.
-func (p *proof) bind(sql string, path catalog.Path) (bound *scope.Statement) {
+func (p *proof) bind(sql string, path catalog.Path) *scope.Statement {
+	return p.bindNode(routine.Statement(sql), path)
+}
+
+func (p *proof) bindNode(node *pg.Node, path catalog.Path) (bound *scope.Statement) {
 	defer func() {
 		if recover() != nil {
 			bound = nil
 		}
 	}()
-	statements, err := sqltext.Parse(sql)
-	if err != nil || len(statements) != 1 {
-		return nil
-	}
-	switch node := statements[0].Stmt; node.Node.(type) {
+	switch node.GetNode().(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CallStmt:
 		if bound, err := scope.Bind(p.catalog, path, node); err == nil {
 			return bound
@@ -120,8 +120,8 @@ type reading struct {
 	path  catalog.Path
 }
 
-// readings binds a step with each schema first that has something of a name in it, since the search path is known only at run time.
-func (p *proof) readings(s routine.Step) (all []reading) {
+// schemas returns the function's own, and those that have something of a name in a step.
+func (p *proof) schemas(s routine.Step) catalog.Path {
 	schemas := catalog.Path{p.function.Schema}
 	for _, name := range s.Names {
 		for _, schema := range p.catalog.SchemasWith(name) {
@@ -130,6 +130,12 @@ func (p *proof) readings(s routine.Step) (all []reading) {
 			}
 		}
 	}
+	return schemas
+}
+
+// readings binds a step with each schema first that has something of a name in it, since the search path is known only at run time.
+func (p *proof) readings(s routine.Step) (all []reading) {
+	schemas := p.schemas(s)
 	for _, schema := range schemas {
 		path := append(catalog.Path{schema}, schemas...)
 		r := reading{p.bind(s.SQL, path), path}

@@ -174,6 +174,8 @@ type try struct {
 	debts      debt.Book
 	// paidEarly says that a debt has had to take its lock before the commit.
 	paidEarly bool
+	// outer has the views of the statements that wait for calls, outermost first.
+	outer []view
 	// These say what the last MustAnnounce has found due.
 	announces, passes bool
 	// renewals counts the Runs in a row that were Outdated.
@@ -216,6 +218,7 @@ func (a *Attempt) Begin(o *Options) {
 }
 
 func (a *Attempt) reset(id txid.Attempt) {
+	a.view.inherited = false
 	a.try = try{id: id, level: a.options.Level, streams: a.streams[:0], awaited: a.awaited[:0], view: a.view.emptied(), debts: a.debts.Emptied()}
 }
 

@@ -74,6 +74,9 @@ type Batch struct {
 	LocksTables bool
 	// OnlyDDL says that they are LOCK or DDL that runs no query.
 	OnlyDDL bool
+	// Calls says how the statement's code may call back. Savepoints is then how many were open when it began.
+	Calls      Calls
+	Savepoints int
 	// Commit says that the commit comes next if all statements succeed, so that it may travel with them.
 	Commit bool
 }
@@ -262,7 +265,7 @@ func (a *Attempt) autocommitLevel(b *Batch) Level {
 	if a.needsSerialSnapshot(b) {
 		return RepeatableRead
 	}
-	if !b.More && (len(b.Statements) == 1 || !sees) || writes && a.options.PrefersReadCommitted {
+	if !b.More && b.Calls == NoCalls && (len(b.Statements) == 1 || !sees) || writes && a.options.PrefersReadCommitted {
 		return ReadCommitted
 	}
 	return RepeatableRead

@@ -53,7 +53,10 @@ func (a *Attempt) imports(s *Statement) bool {
 // import it where they can. A branch cannot, so it holds commits back until its last step has begun.
 func (a *Attempt) chooseCommittedSight(r *Run) error {
 	w, v := &r.wave, &a.view
-	if r.standsAlone(w.from) {
+	if a.chooseNestedSight(r) {
+		return nil
+	}
+	if r.standsAlone(w.from) && !r.sharesWithCalls() {
 		// A cursor may be closed before its shard has told which snapshot it took, and a commit must know that.
 		if r.Pauses && a.mayWrite(r) && r.stepsWhile(w.from, func(s *Statement) bool { return !s.Blind() && a.imports(s) }) >= w.to {
 			w.sight = shared
@@ -75,7 +78,7 @@ func (a *Attempt) chooseCommittedSight(r *Run) error {
 	}
 	seeing = append(seeing, r.Later...)
 	goesOn := w.to == len(r.Statements) && r.More
-	if len(seeing) == 1 && (!goesOn || !a.imports(&seeing[0])) {
+	if len(seeing) == 1 && !r.sharesWithCalls() && (!goesOn || !a.imports(&seeing[0])) {
 		v.unshared = true
 		return nil
 	}

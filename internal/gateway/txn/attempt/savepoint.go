@@ -202,7 +202,7 @@ func (p *savepoints) shared(s *Stream) (same int) {
 func (a *Attempt) sendReleases(parts []Statement) {
 	for i := range parts {
 		s := a.branchOn(parts[i].Shard)
-		if s == nil || s.busy() || s.held || s.unfit() != nil || a.stage != planning {
+		if s == nil || s.busy() || s.held || s.unfit() != nil || a.stage != planning || parts[i].Resumes() {
 			continue
 		}
 		if same := a.savepoints.shared(s); same < len(s.savepoints) {
@@ -236,7 +236,9 @@ func (p *savepoints) catchUp(s *Stream) (statements []shardwire.Statement, seria
 
 // addSavepoints puts those statements ahead of a call's own.
 func (a *Attempt) addSavepoints(c *Call) {
-	if prefix, serials := a.savepoints.catchUp(c.stream); prefix != nil {
+	if c.Run.resumes() {
+		a.resume(c)
+	} else if prefix, serials := a.savepoints.catchUp(c.stream); prefix != nil {
 		c.Prefix, c.savepoints = len(prefix), serials
 		c.request.Statements = append(prefix, c.request.Statements...)
 	}

@@ -29,6 +29,9 @@ type view struct {
 	// informed says that one of its steps has read tables. If that was unshared, it has seen all commits up to own.
 	informed bool
 	own      timestamp.Timestamp
+	// inherited says that the snapshot is a calling statement's, and ungated that no branch holds commits back for it.
+	// A branch then restarts the transaction if what it reads has changed since.
+	inherited, ungated bool
 	// retired says that no later Request will need the snapshot.
 	retired bool
 	// read says that such a branch went on to a statement that is not exempt, and missed that one found no row.
@@ -58,8 +61,11 @@ const (
 	shared
 )
 
-// emptied keeps a little memory for the next view.
+// emptied keeps a little memory for the next view. A calling statement's serves all the statements of its call.
 func (v *view) emptied() view {
+	if v.inherited {
+		return *v
+	}
 	if cap(v.seen) > 4 || cap(v.hashes) > 16 {
 		return view{}
 	}
@@ -113,6 +119,9 @@ func (v *view) seenOn(shard int) (seen []shardwire.Access) {
 
 // Pinned returns the snapshot that may still reach a shard, or zero.
 func (a *Attempt) Pinned() timestamp.Timestamp {
+	if at := a.pinnedOutside(); !at.IsZero() {
+		return at
+	}
 	if a.view.retired {
 		return timestamp.Timestamp{}
 	}
@@ -145,7 +154,7 @@ func (a *Attempt) Heard(c *Call) {
 	c.heard = true
 	r := c.Run
 	r.wave.unheard--
-	if r.wave.unheard == 0 && r.Alone && (r.wave.last || a.level == ReadCommitted && !r.More) {
+	if r.wave.unheard == 0 && r.Alone && (r.wave.last || a.level == ReadCommitted && !r.More && r.Calls == NoCalls && !a.view.inherited) {
 		a.view.retired = true
 	}
 }
@@ -202,6 +211,9 @@ func (a *Attempt) runsApart(r *Run, s *Statement) bool {
 		return false
 	}
 	branch := a.branchOn(s.Shard)
+	if a.view.ungated {
+		return !s.Blind() && a.imports(s)
+	}
 	if a.level == ReadCommitted {
 		return !s.Blind() && (branch == nil || !branch.held && !slices.Contains(r.wave.gated, branch))
 	}
@@ -241,7 +253,7 @@ func (a *Attempt) viewFor(c *Call) shardwire.View {
 	switch {
 	case a.level == Bare:
 		return shardwire.View{Mode: shardwire.Bare}
-	case a.level == ReadCommitted && c.stream.held:
+	case a.level == ReadCommitted && c.stream.held, v.ungated && w.sight == shared && c.sees && !c.apart:
 		return shardwire.View{Mode: shardwire.Given, At: v.at}
 	case a.level == ReadCommitted && c.apart:
 		return shardwire.View{Mode: shardwire.Exact, At: v.at}

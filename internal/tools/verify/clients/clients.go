@@ -89,8 +89,8 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 		return nil, err
 	}
 	statements := slices.Concat(storedCode, countingCode, sharedCode)
-	if layout.System == drive.Sluice { // others have no keys across shards
-		statements = append(statements, keyConstraints...)
+	if layout.System == drive.Sluice { // others have no keys or code across shards
+		statements = slices.Concat(statements, keyConstraints, bookCode)
 	}
 	if l.Feed {
 		statements = append(statements, publishing...)

@@ -41,9 +41,9 @@ var (
 	insertPass = client.NewStatement("INSERT INTO verify_passes VALUES ($1, $2)")
 	depart     = client.NewStatement(`WITH gone AS (DELETE FROM verify_members WHERE name = $1 RETURNING writers)
 		INSERT INTO verify_departed SELECT unnest(writers) FROM gone`)
-	// countBreaches adds up duplicates and orphans.
+	// countBreaches adds up duplicates, orphans and the imbalance of the books.
 	countBreaches = client.NewStatement(`SELECT (SELECT count(*) - count(DISTINCT name) FROM verify_members)
-		+ (SELECT count(*) FROM verify_passes WHERE NOT EXISTS (SELECT FROM verify_members WHERE name = member))`)
+		+ (SELECT count(*) FROM verify_passes WHERE NOT EXISTS (SELECT FROM verify_members WHERE name = member)) + ` + imbalanceSQL)
 	lookUpName = client.NewStatement("SELECT count(*) FROM verify_members WHERE name = $1")
 	scanName   = client.NewStatement("SELECT count(*) FROM verify_members WHERE name + 0 = $1")
 )
@@ -61,9 +61,11 @@ func (w *worker) contention() []step {
 	club, name := w.rand.Int64N(w.width), w.rand.Int64N(names)
 	var t *history.Txn
 	var write step
-	switch choice := w.rand.IntN(10); {
+	switch choice := w.rand.IntN(12); {
+	case choice >= 10:
+		t, write = w.posting()
 	case choice < 2:
-		return w.alone("count of duplicates and orphans", step{statement: countBreaches, note: noteBreaches})
+		return w.alone("count of duplicates, orphans and imbalance", step{statement: countBreaches, note: noteBreaches})
 	case choice < 3:
 		return w.lookupAndScan(name)
 	case choice < 5:
@@ -104,7 +106,7 @@ func auditKeys(ctx context.Context, env *drive.Env, h *history.History) error {
 	return env.Retry(ctx, 0, func(c *client.Conn) error {
 		_, err := c.Stream(countBreaches.String(), func(row client.Row) error {
 			if n := row.Int(0); n != 0 {
-				h.Stuck = append(h.Stuck, fmt.Sprintf("the members and their passes ended with %d duplicates and orphans", n))
+				h.Stuck = append(h.Stuck, fmt.Sprintf("the tables ended with %d duplicates, orphans and unbalanced legs", n))
 			}
 			return nil
 		})

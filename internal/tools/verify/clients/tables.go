@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -65,7 +66,7 @@ func (l *Load) dataset() *drive.Dataset {
 		counters("verify_locked", "locks"),
 		counters("verify_beats", "beats"),
 		counters("verify_altered", "w0"),
-	}, keyTables...), Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
+	}, slices.Concat(keyTables, bookTables)...), Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
 }
 
 var storedCode = []string{
@@ -143,7 +144,7 @@ func (l *Load) readFinal(ctx context.Context, env *drive.Env, h *history.History
 		return lists, err
 	}
 	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
-	entries, err2 := read(selectEntries+selectJoined, 0)
+	entries, err2 := read(selectEntries+selectJoined+selectPosted, 0)
 	err := errors.Join(err1, err2, auditKeys(ctx, env, h))
 	for shard := 0; shard < env.Layout.Shards && err == nil; shard++ {
 		var lists map[int64][]int64

@@ -7,7 +7,7 @@ func (c *checker) checkKeys() {
 				continue
 			}
 			if c.Examined[Keys]++; *s.Breaches != 0 {
-				c.broke(Keys, t, "%v found %d duplicates, orphans or rows that a lookup misses", t, *s.Breaches)
+				c.broke(Keys, t, "%v found %d duplicates, orphans, unbalanced legs or rows that a lookup misses", t, *s.Breaches)
 			}
 		}
 	}

@@ -1,0 +1,322 @@
+package catalog
+
+import (
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+)
+
+// Code that no one shard can run calls back: it hands some of its statements to the gateway, which runs them as it would a
+// client's. What is left must fit wherever the code runs. It takes the place of the code in all that concerns that shard.
+
+// alwaysCall makes a call of every statement on a table, wherever code may call at all. It gains nothing but
+// that tests run all stored code through calls, and so is on only for them. See journal/calling-back.md.
+var alwaysCall = os.Getenv("SLUICE_ALWAYS_CALL") != ""
+
+// addCalls gives calls to some of the functions that need them, and reports whether there were any.
+// It begins with those that call no other such function, since their callers may then need none.
+func (c *Catalog) addCalls() bool {
+	needy := slices.DeleteFunc(slices.Clone(c.functions), func(f *Function) bool { return !c.needsCalls(f) })
+	first := slices.DeleteFunc(slices.Clone(needy), func(f *Function) bool {
+		return slices.ContainsFunc(c.setOffBy(f), func(g *Function) bool { return g != f && slices.Contains(needy, g) })
+	})
+	if len(first) == 0 {
+		first = needy
+	}
+	for _, f := range first {
+		c.chooseCalls(f, c.homeOf(f))
+	}
+	return len(first) > 0
+}
+
+// setOffBy returns the functions that f calls, and those of the triggers on the tables that it may write.
+func (c *Catalog) setOffBy(f *Function) []*Function {
+	all := c.calledBy(f.code)
+	for oid, touch := range f.Footprint {
+		if r := c.relationByOID[oid]; r != nil && touch&Writes != 0 {
+			for _, t := range r.Triggers {
+				all = append(all, c.functionByOID[t.Function])
+			}
+		}
+	}
+	return all
+}
+
+func (c *Catalog) needsCalls(f *Function) bool {
+	if !c.spread || f.chosen || !f.mayCall() {
+		return false
+	}
+	return c.isForcedToCall(f) || f.Reach == Unknown || f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
+		return misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
+	})
+}
+
+// firesOnEachCopy reports whether f decides what a reference table's copies store. It could not call once for them all.
+func firesOnEachCopy(r *Relation, f *Function) bool {
+	return r.Kind == Reference && slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.Before })
+}
+
+func (c *Catalog) isForcedToCall(f *Function) bool {
+	return alwaysCall && !f.whole.SetsConstraints && !slices.ContainsFunc(c.relations, func(r *Relation) bool {
+		return r.Kind != View && !f.Trigger && slices.Contains(slices.Concat(r.Calls, r.Computes), f.OID) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
+			return t.Function == f.OID && (r.Kind == Reference || t.Transition)
+		})
+	})
+}
+
+// mayCall is false for a declared function, whose user has asked for it to stay on one shard.
+func (f *Function) mayCall() bool {
+	return f.layout != nil && !f.Declared && !f.Implicit && !f.whole.DDL && f.whole.Unshared == "" && !keepsLock(f.whole)
+}
+
+// home is where code runs: beside the rows of some distributed tables, or else wherever a Reach holds.
+type home struct {
+	reach Reach
+	rows  []*Relation
+}
+
+func (c *Catalog) homeOf(f *Function) home {
+	tables := c.fired()[f.OID]
+	all := func(kind Kind) bool {
+		return tables != nil && !slices.ContainsFunc(tables, func(r *Relation) bool { return r.Kind != kind })
+	}
+	switch {
+	case all(Distributed):
+		return home{rows: tables}
+	case all(Plain):
+		return home{reach: ShardZero}
+	}
+	return home{}
+}
+
+// chooseCalls repeats until all other sites are proved, since a key that comes from a call is not local.
+func (c *Catalog) chooseCalls(f *Function, at home) {
+	f.chosen = true
+	layout := f.layout()
+	for grown := layout != nil; grown; {
+		grown = false
+		for i := range layout.Sites {
+			site := layout.Sites[i].Code
+			if _, calls := f.calls[i]; calls || c.staysAt(at, f, site) {
+				continue
+			}
+			grown = c.addCall(f, i) || grown
+		}
+		if grown {
+			f.code = layout.Without(f.callSites(), f.Source[f.BodyLength:])
+			f.body = f.code.WithOutputs()
+		}
+	}
+}
+
+// addCall reports false if the site cannot call. It then stays in the code, which is refused for it.
+func (c *Catalog) addCall(f *Function, site int) bool {
+	layout := f.layout()
+	code := layout.Sites[site].Code
+	if code.DDL || code.LocksTables || code.Steps == nil && f.Language == "sql" {
+		return false
+	}
+	if _, known := c.resultTypes(f); !known && site == len(layout.Sites)-1 {
+		return false
+	}
+	bound, ok := layout.Bind(site, c.prover.Names(c, f, code))
+	if ok && f.calls == nil {
+		f.calls = map[int]routine.Bound{}
+	}
+	if ok {
+		f.calls[site] = bound
+	}
+	return ok
+}
+
+func (f *Function) callSites() (sites []int) {
+	for i := range f.calls {
+		sites = append(sites, i)
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
+	// If f calls itself, it runs there as well as here.
+	defer func(reach Reach) { f.Reach = reach }(f.Reach)
+	if !f.Trigger {
+		f.Reach = Anywhere
+	}
+	u := c.usage(site, f, nil)
+	duplicates, _ := c.handlesDuplicates(site, u.Footprint)
+	crossings, _ := c.awaitsCrossings(site, u.Footprint)
+	switch {
+	case duplicates != "" || crossings != "": // the gateway checks these keys when a statement ends
+		return false
+	case u.CallsSteadily && f.Volatility == Volatile: // and gives each statement its snapshot
+		return false
+	case c.readsOwnCopy(f, u.Footprint), site.Tables != nil && c.isForcedToCall(f):
+		return false
+	case u.Reach <= at.reach:
+		return true
+	}
+	return at.rows != nil && c.codeMayStayWithRow(site) && !slices.ContainsFunc(at.rows, func(r *Relation) bool { return c.prover.Site(c, f, r, site) != "" })
+}
+
+// readsOwnCopy reports whether a site reads a reference table that its function writes. The
+// function's runs on other shards may have begun too, and only their calls come one after another.
+func (c *Catalog) readsOwnCopy(f *Function, site Footprint) bool {
+	for oid, touch := range site {
+		if r := c.relationByOID[oid]; r != nil && r.Kind == Reference && touch&Reads != 0 && f.Footprint[oid]&(Writes|CallWrites) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// useCalls adds what f's calls may do. Each tells its own shards of that, so it counts here only where the whole statement is concerned.
+func (c *Catalog) useCalls(u *Usage, f *Function) {
+	for _, i := range f.callSites() {
+		site := f.layout().Sites[i].Code
+		far := c.usage(site, f, nil)
+		u.Add(Effects{
+			Calls: true, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
+			Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
+			Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
+		})
+		u.Rows = true
+		u.Footprint.Add(c.calledFootprint(far))
+		if far.Sets != nil || far.SetsConstraints {
+			u.unfit = "may change a setting in a statement that uses other shards"
+		}
+		for _, g := range c.calledBy(site) {
+			if g.Reach == Unknown {
+				u.unfit = "calls " + g.Name + ", which " + g.why
+			}
+		}
+	}
+	if u.Calls && u.SetsConstraints {
+		u.unfit = "runs SET CONSTRAINTS, and uses rows of other shards"
+	}
+}
+
+func (c *Catalog) calledFootprint(far Usage) Footprint {
+	called := Footprint{}
+	for oid, touch := range far.Footprint {
+		if called[oid] = touch & (CallReads | CallWrites | Revisits); touch&(Reads|Refers) != 0 {
+			called[oid] |= CallReads
+		}
+		if touch&Writes != 0 {
+			called[oid] |= CallWrites
+		}
+	}
+	for _, r := range c.relations {
+		if far.AnyTable {
+			called[r.OID] |= CallReads | CallWrites
+		}
+	}
+	return called
+}
+
+// rewrite gives a function that may call the body which shards should have.
+func (c *Catalog) rewrite(f *Function, settings []string) {
+	if !f.Calls || f.Reach == Unknown || f.layout == nil || f.layout() == nil {
+		return
+	}
+	results, _ := c.resultTypes(f)
+	code := f.layout().With(routine.Calling{
+		Sites: f.calls, Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet,
+		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
+	})
+	if code.Text() != f.whole.Text() {
+		f.wanted = routine.WithOwnText(typing{c, code, f}.guards().Body(), f.whole.Text())
+	}
+}
+
+// carriedSettings returns those that a call takes along, since some code may have changed them.
+func (c *Catalog) carriedSettings(more ...*Function) (names []string) {
+	for _, f := range slices.Concat(c.functions, more) {
+		names = append(names, f.Clauses...)
+		for _, s := range f.Sets {
+			names = append(names, s.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return slices.Contains([]string{"", "search_path", "role", "session_authorization", "statement_timeout"}, name) || strings.Contains(name, "transaction_")
+	})
+}
+
+// resultTypes returns those that an SQL function's last statement must give. It reports false if only a call can tell them.
+func (c *Catalog) resultTypes(f *Function) (names []string, known bool) {
+	const voidOID = 2278
+	sites := f.layout().Sites
+	if f.Language != "sql" || f.Result == voidOID || len(sites) == 0 {
+		return nil, true
+	}
+	types := []uint32{f.Result}
+	if row := c.TypeByOID(f.Result); row != nil && row.Kind == Composite && (sites[len(sites)-1].Width() != 1 || len(row.Fields) == 1) {
+		types = row.Fields
+	} else if f.Result == pgtype.RecordOID && f.Results != nil {
+		types = f.Results
+	}
+	for _, oid := range types {
+		name := c.TypeName(oid)
+		if name.Name == "" {
+			return nil, false
+		}
+		names = append(names, name.String())
+	}
+	return names, true
+}
+
+// Block returns a DO block as a function for shard 0, with the body that shard is to run.
+func (c *Catalog) Block(source string) (f *Function, body string) {
+	f = &Function{Name: "inline_code_block", Language: "plpgsql", Source: source, BodyLength: len(source), Volatility: Volatile}
+	f.read()
+	c.deriveValues(f)
+	underived := *f
+	c.deriveBody(f)
+	if f.widen(c.functionUsage(f)); c.needsCalls(f) {
+		c.chooseCalls(f, home{reach: ShardZero})
+		f.restart(&underived)
+		c.deriveBody(f)
+		f.widen(c.functionUsage(f))
+	}
+	c.rewrite(f, c.carriedSettings(f))
+	return f, f.wanted
+}
+
+// restart forgets all that has been derived of f, but for its calls.
+func (f *Function) restart(underived *Function) {
+	chosen, calls, code := f.chosen, f.calls, f.code
+	*f = *underived
+	f.chosen, f.calls, f.code = chosen, calls, code
+}
+
+// Cues are the writes at whose rows a table's hidden triggers wait for their turn, before and after the rows are written.
+type Cues struct{ Before, After Write }
+
+// CallsRowByRow reports whether any of these tables has a trigger that calls, and that must fire in the order of its rows.
+func (c *Catalog) CallsRowByRow(tables []uint32) bool {
+	return slices.ContainsFunc(tables, func(oid uint32) bool {
+		r := c.relationByOID[oid]
+		return r != nil && slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
+			f := c.functionByOID[t.Function]
+			return f != nil && f.Calls && !t.Deferrable
+		})
+	})
+}
+
+// WantedCues returns those that keep a table's triggers in order across shards.
+func (c *Catalog) WantedCues(r *Relation) (cues Cues) {
+	for _, t := range r.Triggers {
+		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() || r.Partitioned {
+			continue
+		}
+		if cues.After |= t.On &^ Truncate; t.Before {
+			cues.Before |= t.On &^ Truncate
+		}
+	}
+	return cues
+}

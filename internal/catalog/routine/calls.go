@@ -1,0 +1,158 @@
+package routine
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// A call hands a statement and its variables to the gateway, which answers with a SELECT of constants. The code
+// runs that with EXECUTE, so assignments, STRICT and loops stay PostgreSQL's own. See catalog/sql/6_callbacks.sql.
+
+// Want says what code does with a statement's rows.
+type Want string
+
+const (
+	// WantNothing is for a statement that must return none, and WantCount for one whose rows are dropped.
+	WantNothing Want = "nothing"
+	WantCount   Want = "count"
+	// WantFirst takes one row. So does WantInto, for which a write must not return more. WantStrict must know if there are more.
+	WantFirst  Want = "first"
+	WantInto   Want = "into"
+	WantStrict Want = "strict"
+	// WantValue is for an expression. Its one column is named "value".
+	WantValue Want = "value"
+	// WantRows takes them all.
+	WantRows Want = "rows"
+)
+
+// Calling says how a body is to call.
+type Calling struct {
+	// Sites has the statement of each site that calls, by its index.
+	Sites map[int]Bound
+	// Steady says that the code is not volatile, and so reads by its caller's snapshot.
+	Steady bool
+	// OnCopies says that it is a trigger of a reference table, which must act only once.
+	OnCopies bool
+	// Settings are those, besides the search path, that may not be the session's when it calls.
+	Settings []string
+	// Results has the SQL of the types that an SQL function's last statement must give, and Set says that it gives all its rows.
+	Results []string
+	Set     bool
+}
+
+// Without returns the code that is left to the shard when some sites call. What they give is not known to it.
+func (l *Layout) Without(sites []int, further string) *Code {
+	var edits []edit
+	for _, i := range sites {
+		s := &l.Sites[i]
+		text := "SELECT * " + s.into + " FROM sluice_answer"
+		switch {
+		case s.want == WantValue:
+			text = "sluice_answer"
+		case s.dynamic:
+			text += " WHERE ROW((" + s.sql + "), ROW(" + s.using + ")) IS NULL"
+		}
+		edits = append(edits, edit{s.span.start, s.span.end, " " + text + " "})
+	}
+	return Function(l.code.header, l.code.language, applied(l.code.body, edits), further)
+}
+
+// With returns the code with its calls. Each line keeps its number.
+func (l *Layout) With(how Calling) *Code {
+	var edits []edit
+	if how.OnCopies {
+		const skip = "BEGIN IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; "
+		edits = append(edits, edit{l.whole.start, l.whole.start, skip}, edit{l.whole.end, l.whole.end, "; END"})
+	}
+	for _, b := range l.blocks {
+		edits = append(edits, edit{b.at, b.at, fmt.Sprintf(" IF sluice.enter_block(%d) THEN END IF; ", b.depth)})
+	}
+	for i := range l.Sites {
+		if bound, calls := how.Sites[i]; calls {
+			edits = append(edits, l.edits(i, bound, &how)...)
+		}
+	}
+	// What is put before a statement or after an expression comes before what replaces the text there.
+	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Or(a.start-b.start, a.end-b.end) })
+	return Function(l.code.header, l.code.language, inOrder(l.code.body, edits), "")
+}
+
+func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
+	s := &l.Sites[i]
+	var text string
+	switch arguments := s.arguments(s.want, bound, how); {
+	case s.kind == statementSite && !s.dynamic && !bound.isCall:
+		text = fmt.Sprintf("DECLARE sluice_count pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; "+
+			"GET DIAGNOSTICS sluice_count = ROW_COUNT; found := pg_catalog.int84gt(sluice_count, 0); END", arguments, s.into)
+	case s.kind == statementSite, s.kind == querySite:
+		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", arguments, s.into)
+	case s.kind == conditionSite:
+		text = "sluice.call_for_truth(" + arguments + ")"
+	case s.kind == valueSite, s.kind == defaultSite:
+		text = fmt.Sprintf("sluice_row%d.value", i)
+		declaration := fmt.Sprintf(" sluice_row%d record := sluice.call_for_row(%s); ", i, arguments)
+		if s.kind == valueSite {
+			declaration = " DECLARE" + declaration + "BEGIN "
+			edits = append(edits, edit{s.around.end, s.around.end, "; END"})
+		}
+		edits = append(edits, edit{s.around.start, s.around.start, declaration})
+	case s.kind == resultSite && how.Results != nil:
+		text = s.result(bound, how)
+	default:
+		text = "SELECT FROM sluice.call(" + arguments + ")"
+	}
+	lost := strings.Count(l.code.body[s.span.start:s.span.end], "\n") - strings.Count(text, "\n")
+	return append(edits, edit{s.span.start, s.span.end, " " + text + " " + strings.Repeat("\n", max(0, lost))})
+}
+
+func (s *Site) result(bound Bound, how *Calling) string {
+	var types, columns []string
+	for i, name := range how.Results {
+		types, columns = append(types, "pg_catalog.pg_typeof(NULL::"+name+")"), append(columns, fmt.Sprintf("c%d %s", i, name))
+	}
+	want := WantFirst
+	if how.Set {
+		want = WantRows
+	}
+	return fmt.Sprintf("SELECT * FROM sluice.call_for_rows(%s, ARRAY[%s]) AS sluice_answer (%s)",
+		s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
+}
+
+// arguments returns those of sluice.call.
+func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
+	statement, values := strings.ReplaceAll(sqltext.Literal(bound.sql), "\n", `\n`), strings.Join(bound.variables, ", ")
+	if s.dynamic {
+		statement, values = "("+s.sql+")::pg_catalog.text", s.using
+	}
+	var settings []string
+	for _, name := range append([]string{"search_path"}, how.Settings...) {
+		settings = append(settings, fmt.Sprintf("%s, sluice.backend_setting(%[1]s, true)", sqltext.Literal(name)))
+	}
+	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s)), ARRAY[%s]", statement, want, how.Steady, values, strings.Join(settings, ", "))
+}
+
+// ownTextMark starts a comment at the end of a body that has calls. It holds the body as its user wrote it, in hexadecimal.
+const ownTextMark = "\n--sluice:"
+
+// WithOwnText returns a body from which OwnText, and sluice.own_text on the shards, give own.
+func WithOwnText(body, own string) string {
+	return body + ownTextMark + hex.EncodeToString([]byte(own))
+}
+
+// OwnText returns a stored body without its calls and guards.
+func OwnText(body string) string {
+	if at := strings.LastIndex(body, ownTextMark); at >= 0 {
+		if own, err := hex.DecodeString(body[at+len(ownTextMark):]); err == nil && len(own) > 0 {
+			return string(own)
+		}
+	}
+	return Unguarded(body)
+}
+
+// Text returns the body that was read.
+func (c *Code) Text() string { return c.body }

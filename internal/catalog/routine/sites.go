@@ -1,0 +1,338 @@
+package routine
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// Site is a statement or an expression that a call back to the gateway can stand in for.
+type Site struct {
+	// Code is what the site holds by itself.
+	Code *Code
+
+	kind siteKind
+	want Want
+	// sql is a statement or, for EXECUTE, the expression that gives one. Using then has the parameters.
+	sql, using string
+	dynamic    bool
+	// into is the INTO clause of a statement.
+	into string
+	// names are the variables and labels in scope.
+	names []string
+	// The site is the text of span. That of a value lies within the statement or declaration of around.
+	span, around span
+}
+
+type siteKind byte
+
+const (
+	statementSite siteKind = iota
+	// A querySite follows FOR ... IN, RETURN QUERY or OPEN ... FOR.
+	querySite
+	conditionSite
+	valueSite
+	defaultSite
+	// The statements of an SQL function are sqlSites, but for the last.
+	sqlSite
+	resultSite
+)
+
+// span is some bytes of a body.
+type span struct{ start, end int }
+
+// handled is a block with an EXCEPTION clause. Its statements begin at a position, within depth blocks.
+type handled struct{ at, depth int }
+
+// Layout is where a body can be given calls.
+type Layout struct {
+	Sites []Site
+
+	code   *Code
+	blocks []handled
+	// whole is the outermost block.
+	whole span
+}
+
+// Layout returns nil for code that is not kept as text, or could not be read.
+func (c *Code) Layout(trigger bool) *Layout {
+	if c.garbled || c.language != "plpgsql" && c.language != "sql" {
+		return nil
+	}
+	words, _ := Words(c.body)
+	r := siteReader{flowReader: flowReader{Code: c, words: words}, layout: &Layout{code: c}, cursors: map[string]*boundCursor{}}
+	if c.language == "sql" {
+		r.sqlBody()
+	} else {
+		r.plpgsqlBody(trigger)
+	}
+	if edits := r.unbound(); edits != nil {
+		return Function(c.header, c.language, applied(c.body, edits), "").Layout(trigger)
+	}
+	for i := range r.layout.Sites {
+		s := &r.layout.Sites[i]
+		if s.Code = SQL(s.sql); s.dynamic {
+			s.Code = &Code{Dynamic: runTimeSQL}
+		}
+		s.Code.CatchesDuplicates, s.Code.CatchesOrphans = c.CatchesDuplicates, c.CatchesOrphans
+	}
+	return r.layout
+}
+
+// siteReader follows PL/pgSQL's grammar through a body that its parser has accepted.
+// Each method takes the first word of what it reads, and returns the word after that.
+type siteReader struct {
+	flowReader
+	layout  *Layout
+	cursors map[string]*boundCursor
+	// names and depth are those of the place, and first is the first word of its statement. A method changes only its own copy.
+	names        []string
+	depth, first int
+}
+
+func (r siteReader) with(names ...string) siteReader {
+	r.names = append(slices.Clip(r.names), names...)
+	return r
+}
+
+func (r siteReader) spanOf(i, end int) span {
+	return span{r.at(i).Start, r.at(min(end, len(r.words)) - 1).End}
+}
+
+func (r siteReader) addSite(s Site, i, end int) {
+	if i < end {
+		s.names, s.span = r.names, r.spanOf(i, end)
+		r.layout.Sites = append(r.layout.Sites, s)
+	}
+}
+
+func (r siteReader) sqlBody() {
+	r = r.with(r.header.Name)
+	for name := range r.header.Types {
+		r = r.with(name)
+	}
+	for statement := range sqltext.Split(r.body).All {
+		words, _ := Words(statement.Text)
+		if words = slices.DeleteFunc(words, func(w Word) bool { return w.Is(";") }); len(words) > 0 {
+			at := span{statement.Offset + words[0].Start, statement.Offset + words[len(words)-1].End}
+			r.layout.Sites = append(r.layout.Sites, Site{kind: sqlSite, want: WantCount, sql: r.body[at.start:at.end], names: r.names, span: at})
+		}
+	}
+	if n := len(r.layout.Sites); n > 0 {
+		r.layout.Sites[n-1].kind = resultSite
+	}
+}
+
+func (r siteReader) plpgsqlBody(trigger bool) {
+	if r = r.with(r.header.Name, "found").with(r.header.Arguments...); trigger {
+		r = r.with("new", "old").with(triggerVariables...)
+	}
+	i := 0
+	for r.is(i, "#") {
+		i += 3
+	}
+	r.layout.whole = r.spanOf(i, r.anyStatement(i)-1)
+}
+
+func (r siteReader) statements(i int) int {
+	for i < len(r.words) && (!r.is(i, "end", "else", "elsif", "elseif", "when", "exception") || r.assigns(i)) {
+		i = r.anyStatement(i)
+	}
+	return i
+}
+
+func (r siteReader) assigns(i int) bool {
+	_, after := r.target(i)
+	return r.is(after, ":=", "=")
+}
+
+func (r siteReader) anyStatement(first int) int {
+	i, earlier := first, len(r.layout.Sites)
+	if r.first = first; r.is(i, "<<") {
+		r, i = r.with(r.at(i+1).Text), i+3
+	}
+	end := r.find(r.unlabelled(i), ";")
+	for n := earlier; n < len(r.layout.Sites); n++ {
+		if s := &r.layout.Sites[n]; s.around == (span{}) {
+			s.around = r.spanOf(first, end)
+		}
+	}
+	return end + 1
+}
+
+// unlabelled returns any word from which the next semicolon ends the statement.
+func (r siteReader) unlabelled(i int) int {
+	switch {
+	case r.assigns(i):
+		_, after := r.target(i)
+		return r.value(valueSite, after+1, ";")
+	case r.is(i, "declare", "begin"):
+		return r.block(i)
+	case r.is(i, "if"):
+		return r.branches(i, conditionSite)
+	case r.is(i, "case") && r.is(i+1, "when"):
+		return r.branches(i+1, conditionSite)
+	case r.is(i, "case"):
+		return r.branches(r.value(valueSite, i+1, "when"), valueSite)
+	case r.is(i, "loop"):
+		return r.statements(i + 1)
+	case r.is(i, "while"):
+		return r.statements(r.value(conditionSite, i+1, "loop") + 1)
+	case r.is(i, "foreach"):
+		return r.statements(r.value(valueSite, r.find(i, "in")+2, "loop") + 1)
+	case r.is(i, "for"):
+		return r.forLoop(i)
+	}
+	r.simple(i, r.find(i, ";"))
+	return i
+}
+
+// value reads an expression up to one of some keywords.
+func (r siteReader) value(kind siteKind, i int, until ...string) int {
+	end := r.find(i, until...)
+	r.addSite(Site{kind: kind, want: WantValue, sql: "SELECT " + r.text(i, end)}, i, end)
+	return end
+}
+
+func (r siteReader) block(i int) int {
+	for i < len(r.words) && !r.is(i, "begin") {
+		if r.is(i, "declare") {
+			i++
+			continue
+		}
+		end := r.find(i, ";")
+		if sign := r.find(i+1, ":=", "=", "default", "cursor", ";"); r.is(sign, "cursor") {
+			r.declareCursor(i, sign, end)
+		} else if sign < end {
+			r.addSite(Site{kind: defaultSite, want: WantValue, sql: "SELECT " + r.text(sign+1, end), around: r.spanOf(i, end)}, sign+1, end)
+		}
+		r, i = r.with(r.at(i).Text), end+1
+	}
+	r.depth++
+	begin := handled{r.at(i).End, r.depth}
+	if i = r.statements(i + 1); r.is(i, "exception") {
+		r.layout.blocks = append(r.layout.blocks, begin)
+		for i++; r.is(i, "when"); {
+			i = r.with("sqlstate", "sqlerrm").statements(r.find(i, "then") + 1)
+		}
+	}
+	return i
+}
+
+// branches reads those of IF or CASE. The lists of a simple CASE are no sites, since PostgreSQL may not come to them.
+func (r siteReader) branches(i int, tests siteKind) int {
+	for r.is(i, "if", "elsif", "elseif", "when") {
+		if tests == conditionSite {
+			r.value(conditionSite, i+1, "then")
+		}
+		i = r.statements(r.find(i, "then") + 1)
+	}
+	if r.is(i, "else") {
+		i = r.statements(i + 1)
+	}
+	return i
+}
+
+func (r siteReader) forLoop(i int) int {
+	source := r.find(i, "in") + 1
+	loop := r.find(source, "loop")
+	end := r.with(r.at(i + 1).Text).statements(loop + 1)
+	switch {
+	case r.find(source, "..", "loop") < loop:
+		if r.is(source, "reverse") {
+			source++
+		}
+		for source < loop {
+			source = r.value(valueSite, source, "..", "by", "loop") + 1
+		}
+	case r.is(source, "execute") || Statement(r.text(source, loop)) != nil:
+		r.query(source, loop)
+	default:
+		r.useCursor(source, loop, r.spanOf(r.first, r.find(end, ";")), r.text(i+1, i+2))
+	}
+	return end
+}
+
+func (r siteReader) query(i, end int) {
+	s := Site{kind: querySite, want: WantRows, sql: r.text(i, end)}
+	if r.is(i, "execute") {
+		using := min(r.find(i, "using"), end)
+		s.dynamic, s.sql, s.using = true, r.text(i+1, using), r.text(using+1, end)
+	}
+	r.addSite(s, i, end)
+}
+
+// simple reads a statement that holds no others.
+func (r siteReader) simple(i, end int) {
+	switch {
+	case r.is(i, "return") && r.is(i+1, "query"):
+		r.query(i+2, end)
+	case r.is(i, "return") && r.is(i+1, "next"):
+		r.value(valueSite, i+2, ";")
+	case r.is(i, "return"):
+		r.value(valueSite, i+1, ";")
+	case r.is(i, "exit", "continue"):
+		r.value(conditionSite, min(r.find(i, "when", ";")+1, end), ";")
+	case r.is(i, "assert"):
+		r.value(conditionSite, i+1, ",", ";")
+	case r.is(i, "raise"):
+		r.raise(i)
+	case r.is(i, "open") && r.find(i, "for", ";") == end:
+		r.useCursor(i+1, end, r.spanOf(i, end), "")
+	case r.is(i, "open"):
+		r.query(r.find(i, "for")+1, end)
+	case r.is(i, "perform"):
+		r.addSite(Site{want: WantCount, sql: "SELECT " + r.text(i+1, end)}, i, end)
+	case r.is(i, "execute"):
+		r.execute(i, end)
+	case r.is(i, "select", "insert", "update", "delete", "merge", "with", "values", "table", "call", "("):
+		r.command(i, end)
+	}
+}
+
+func (r siteReader) raise(i int) {
+	for i = r.find(i, ",", "using", ";"); r.is(i, ","); {
+		i = r.value(valueSite, i+1, ",", "using", ";")
+	}
+	for r.is(i, "using", ",") {
+		i = r.value(valueSite, i+3, ",", ";")
+	}
+}
+
+// intoClause reads the clause that starts at word i.
+func (r siteReader) intoClause(s *Site, i int) (after int) {
+	first := i + 1
+	if s.want = WantInto; r.is(first, "strict") {
+		s.want, first = WantStrict, first+1
+	}
+	_, after = r.targets(first)
+	s.into = oneLine(r.text(i, after))
+	return after
+}
+
+func (r siteReader) command(i, end int) {
+	s := Site{want: WantNothing, sql: r.text(i, end)}
+	for into := i + 1; into < end && s.into == ""; into++ {
+		if r.is(into, "into") && !r.is(into-1, "insert", "merge") {
+			s.sql = r.text(i, into) + " " + r.text(r.intoClause(&s, into), end)
+		}
+	}
+	r.addSite(s, i, end)
+}
+
+func (r siteReader) execute(first, end int) {
+	i := r.find(first, "into", "using", ";")
+	s := Site{want: WantCount, dynamic: true, sql: r.text(first+1, i)}
+	for i < end {
+		if r.is(i, "into") {
+			i = r.intoClause(&s, i)
+			continue
+		}
+		next := r.find(i+1, "into", ";")
+		s.using, i = r.text(i+1, next), next
+	}
+	if s.want == WantInto {
+		s.want = WantRows // it counts them all
+	}
+	r.addSite(s, first, end)
+}

@@ -1,0 +1,154 @@
+package routine
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// Bound is a site's statement with parameters in place of its variables.
+type Bound struct {
+	sql       string
+	variables []string
+	isCall    bool
+}
+
+// Meaning is what a statement by itself makes of a name.
+type Meaning byte
+
+// A name is no column, a column, or a result's label in ORDER BY or its kin. Or it may be a column of a source that is not known.
+const (
+	NoColumn Meaning = iota
+	Column
+	Label
+	MaybeColumn
+)
+
+// Resolver returns the meanings of the names in a statement, which it may change, or nil if it cannot tell them.
+type Resolver func(statement *pg.Node) func(name *pg.Node) Meaning
+
+// Bind finds the variables of a site. It reports false if it cannot tell them from columns.
+func (l *Layout) Bind(site int, resolve Resolver) (Bound, bool) {
+	s := &l.Sites[site]
+	if s.dynamic {
+		return Bound{}, true
+	}
+	statement := Statement(s.sql)
+	if statement == nil {
+		return Bound{}, false
+	}
+	b := newBinder(s, statement)
+	meaning := resolve(statement)
+	if meaning == nil {
+		return Bound{}, false
+	}
+	for _, n := range b.candidates {
+		fields := n.GetColumnRef().GetFields()
+		switch m := meaning(n); {
+		case fields == nil, m == NoColumn, m == MaybeColumn && !l.code.ColumnsWin, m == Column && l.code.VariablesWin && len(fields) == 1:
+			b.replace(n)
+		case m == MaybeColumn:
+			return Bound{}, false
+		case m == Column && !l.code.ColumnsWin && len(fields) == 1:
+			// This gets the error that PL/pgSQL gives for a name that is both.
+			return Bound{sql: fmt.Sprintf("SELECT %s FROM (SELECT 1 AS %[1]s, 1 AS %[1]s) AS twice", sqltext.Quote(nameOf(fields).Name))}, true
+		}
+	}
+	return Bound{applied(s.sql, b.edits), b.variables, statement.GetCallStmt() != nil}, true
+}
+
+// allFields has a comment that sets it apart from any text of a user's.
+func allFields(parameter string) string { return "(" + parameter + ")/*sluice row*/.*" }
+
+// ExpandRows spells out row.* in a call's statement, once the fields of its parameters are known.
+func ExpandRows(sql string, parameters int, fieldsOf func(parameter int) []string) string {
+	for n := 0; n < parameters && strings.Contains(sql, "/.*"); n++ {
+		parameter := "$" + strconv.Itoa(n+1)
+		var fields []string
+		for _, name := range fieldsOf(n) {
+			fields = append(fields, "("+parameter+")."+sqltext.Quote(name))
+		}
+		if fields != nil {
+			sql = strings.ReplaceAll(sql, allFields(parameter), strings.Join(fields, ", "))
+		}
+	}
+	return sql
+}
+
+// Width returns how many columns a site's statement gives, or zero if its text does not tell.
+func (s *Site) Width() int {
+	n := Statement(s.sql)
+	query := n.GetSelectStmt()
+	for query.GetLarg() != nil {
+		query = query.Larg
+	}
+	targets := slices.Concat(query.GetTargetList(), n.GetInsertStmt().GetReturningList(), n.GetUpdateStmt().GetReturningList(), n.GetDeleteStmt().GetReturningList())
+	if slices.ContainsFunc(targets, func(t *pg.Node) bool { return tree.IsStar(t.GetResTarget().Val) }) {
+		return 0
+	}
+	return len(targets)
+}
+
+type binder struct {
+	sql   string
+	words []Word
+	// candidates are the parameters, and the names that begin with one in scope.
+	candidates []*pg.Node
+	// listed are the items of lists in which row.* stands for its fields, and unnamed those that give a column its name.
+	listed, unnamed map[*pg.Node]bool
+
+	variables []string
+	edits     []edit
+}
+
+func newBinder(s *Site, statement *pg.Node) *binder {
+	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, unnamed: map[*pg.Node]bool{}}
+	b.words, _ = Words(s.sql)
+	walk(statement.ProtoReflect(), func(m proto.Message) {
+		n, ok := m.(*pg.Node)
+		if !ok {
+			return
+		}
+		if fields := n.GetColumnRef().GetFields(); n.GetParamRef() != nil || fields != nil && fields[0].GetAStar() == nil && slices.Contains(s.names, fields[0].GetString_().Sval) {
+			b.candidates = append(b.candidates, n)
+		}
+		for _, item := range slices.Concat(n.GetList().GetItems(), n.GetRowExpr().GetArgs()) {
+			b.listed[item] = true
+		}
+		if t := n.GetResTarget(); t != nil && t.Name == "" {
+			b.listed[t.Val], b.unnamed[t.Val] = true, true
+		}
+	})
+	return b
+}
+
+func (b *binder) replace(n *pg.Node) {
+	fields := n.GetColumnRef().GetFields()
+	start := int(max(n.GetColumnRef().GetLocation(), n.GetParamRef().GetLocation()))
+	first := slices.IndexFunc(b.words, func(w Word) bool { return w.Start == start })
+	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
+		return
+	}
+	last := first + 2*max(0, len(fields)-1)
+	end := b.words[last].End
+	if tree.IsStar(n) {
+		last -= 2
+	}
+	variable := oneLine(b.sql[start:b.words[last].End])
+	b.variables = add(b.variables, variable)
+	text := "$" + strconv.Itoa(slices.Index(b.variables, variable)+1)
+	switch {
+	case tree.IsStar(n) && b.listed[n]:
+		text = allFields(text)
+	case b.unnamed[n] && fields != nil:
+		text += " AS " + sqltext.Quote(nameOf(fields).Name)
+	}
+	b.edits = append(b.edits, edit{start, end, " " + text + " "})
+}

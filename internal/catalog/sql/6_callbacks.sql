@@ -1,0 +1,374 @@
+-- Stored code that calls back to the gateway; see package shard/callback. A backend tells its node by a notice, and gets
+-- the node's orders through dblink. While it waits it runs the transaction's other statements for this shard, as steps.
+
+CREATE FUNCTION pg_sluice.dblink_rows(text, text) RETURNS SETOF record LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_record';
+REVOKE EXECUTE ON FUNCTION pg_sluice.dblink_rows FROM PUBLIC;
+
+-- A step is told how many more triggers it lies within than its own backend is running. The planner puts this in place of the built-in function.
+CREATE FUNCTION sluice.backend_trigger_depth() RETURNS integer LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'pg_trigger_depth';
+CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAGE sql STABLE PARALLEL RESTRICTED
+  RETURN sluice.backend_trigger_depth() + coalesce(sluice.told(9)::integer, 0);
+
+-- The running statement's state. It must roll back with a block that fails, and no role may forge it. So it
+-- is kept in a setting that only the superuser can change, and that does nothing once a backend has started.
+--
+--   1     how many steps the statement lies within
+--   2     the number of its last call that still stands
+--   3     the rank of the outermost block with a handler that it has entered since, or zero
+--   4     the depth of triggers at its start
+--   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
+--   7     1 once it has come to its AFTER triggers
+CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
+  RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
+
+CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RETURN set_config('session_preload_libraries', state::text, true);
+
+CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
+  RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0]);
+
+CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued) END;
+END $$;
+
+-- The node knows that a notice is this function's by its context. It returns the ticket under which the next order comes.
+CREATE FUNCTION pg_sluice.tell(kind text, report json) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  ticket CONSTANT text := gen_random_uuid();
+BEGIN
+  RAISE INFO USING MESSAGE = json_build_object('Kind', kind, 'Ticket', ticket, 'State', pg_sluice.state(),
+    'Xid', pg_current_xact_id_if_assigned(), 'Noted', sluice.backend_setting('sluice.key_round', true) <> '', 'Body', report);
+  RETURN ticket;
+END $$;
+
+CREATE FUNCTION sluice.end_calls(token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.tell('end', NULL) || pg_sluice.set_state('{}') END;
+END $$;
+
+CREATE FUNCTION pg_sluice.raise(given jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE USING ERRCODE = given ->> 'Code', MESSAGE = given ->> 'Message', DETAIL = given ->> 'Detail', HINT = given ->> 'Hint', SCHEMA = given ->> 'SchemaName',
+    TABLE = given ->> 'TableName', COLUMN = given ->> 'ColumnName', DATATYPE = given ->> 'DataTypeName', CONSTRAINT = given ->> 'ConstraintName';
+END $$;
+
+CREATE FUNCTION pg_sluice.ask(kind text, report json) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  ticket CONSTANT text := pg_sluice.tell(kind, report);
+  given jsonb;
+BEGIN
+  -- The node answers with NULL every so often, since a backend that waits for dblink's rows cannot be cancelled.
+  FOR tries IN 1..2 LOOP
+    BEGIN
+      IF ('sluice_calls' = ANY (sluice.dblink_connections())) IS NOT TRUE THEN
+        PERFORM sluice.dblink_connect('sluice_calls', 'host=/proc/self/cwd/pg_stat_tmp port=2 user=sluice');
+      END IF;
+      WHILE given IS NULL LOOP
+        SELECT o INTO given FROM pg_sluice.dblink_rows('sluice_calls', ticket) AS desk (o jsonb);
+      END LOOP;
+      EXIT;
+    -- An earlier cancel may have left its question unanswered on the connection.
+    EXCEPTION WHEN connection_exception OR internal_error THEN
+      IF 'sluice_calls' = ANY (sluice.dblink_connections()) THEN
+        PERFORM sluice.dblink_disconnect('sluice_calls');
+      END IF;
+    END;
+  END LOOP;
+  IF given ->> 'Kind' <> 'fail' THEN
+    RETURN given;
+  ELSIF given IS NULL THEN
+    RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+  END IF;
+  RETURN pg_sluice.raise(given -> 'Error');
+END $$;
+
+-- Each role has a copy of this that runs with its rights, and that it cannot name.
+-- The statement runs under the caller's search path, so all that follows the change of path qualifies its names.
+CREATE FUNCTION pg_sluice.stepper(role name, statement text, token bytea, form text, settings text[], path text, room bigint) RETURNS json LANGUAGE plpgsql
+  SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  has_rows CONSTANT boolean := form <> 'count';
+  has_binary CONSTANT boolean := form = 'binary';
+  describes CONSTANT boolean := form = 'shape';
+  usual text[];
+  r record;
+  texts text[];
+  binaries text[];
+  counted bigint;
+BEGIN
+  IF current_user <> role THEN
+    RAISE insufficient_privilege;
+  END IF;
+  FOR i IN 1 .. cardinality(settings) BY 2 LOOP
+    CONTINUE WHEN coalesce(sluice.backend_setting(settings[i], true), '') = settings[i + 1];
+    usual := usual || ARRAY[settings[i], sluice.backend_setting(settings[i], true)];
+    PERFORM set_config(settings[i], settings[i + 1], true);
+  END LOOP;
+  path := pg_catalog.set_config('search_path', path, true);
+  IF describes THEN
+    EXECUTE statement INTO r USING token;
+    texts := ARRAY(SELECT pg_catalog.json_object_keys(pg_catalog.row_to_json(r)));
+    binaries := ARRAY[pg_catalog.encode(pg_catalog.record_send(r), 'base64')];
+  ELSIF has_rows THEN
+    FOR r IN EXECUTE statement USING token LOOP
+      path := r::pg_catalog.text;
+      texts := pg_catalog.array_append(texts, path);
+      room := pg_catalog.int84mi(room, pg_catalog.octet_length(path));
+      IF pg_catalog.int84lt(room, 0) THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'a statement in stored code gets too many rows from other shards', HINT = 'Read them in portions.';
+      ELSIF has_binary THEN
+        binaries := pg_catalog.array_append(binaries, pg_catalog.encode(pg_catalog.record_send(r), 'base64'));
+      END IF;
+    END LOOP;
+  ELSE
+    EXECUTE statement USING token;
+    GET DIAGNOSTICS counted = ROW_COUNT;
+  END IF;
+  -- A plain SET in the statement would outlast this function's clause, and reach the superuser's code.
+  path := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+  FOR i IN 1 .. coalesce(cardinality(usual), 0) BY 2 LOOP
+    PERFORM set_config(usual[i], usual[i + 1], true);
+  END LOOP;
+  RETURN json_build_object('Count', counted, 'Texts', texts, 'Binaries', binaries);
+END $$;
+REVOKE EXECUTE ON FUNCTION pg_sluice.stepper FROM PUBLIC;
+
+-- The copies are written straight to pg_proc, so that they keep no role from being dropped.
+CREATE FUNCTION sluice.make_steppers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.stepper'::regproc);
+BEGIN
+  DELETE FROM pg_proc WHERE proname >= 'step_as_' AND proname < 'step_at' AND pronamespace = copy.pronamespace
+    AND (proowner NOT IN (SELECT oid FROM pg_authid) OR prosrc <> copy.prosrc);
+  FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid >= 16384 AND NOT rolsuper
+    EXCEPT SELECT proowner FROM pg_proc WHERE proname >= 'step_as_' AND proname < 'step_at' AND pronamespace = copy.pronamespace
+  LOOP
+    copy.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
+    copy.proname := 'step_as_' || copy.proowner;
+    copy.prosecdef := true;
+    INSERT INTO pg_proc SELECT copy.*;
+  END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.make_steppers FROM PUBLIC;
+
+CREATE FUNCTION pg_sluice.step(given jsonb) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  types CONSTANT oid[] := given ->> 'Types';
+  names text[];
+  role CONSTANT name := given ->> 'Role';
+  told CONSTANT text := sluice.backend_setting('backtrace_functions', false);
+  unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean)
+    || set_config('backtrace_functions', concat_ws(',', given ->> 'Told', encode(convert_to(role, 'UTF8'), 'hex'),
+      greatest(0, (given -> 'Triggers')::integer - sluice.backend_trigger_depth())), true);
+  result json;
+BEGIN
+  FOR i IN 1 .. cardinality(types) LOOP
+    names[i] := format_type(types[i], -1);
+  END LOOP;
+  EXECUTE 'SELECT pg_sluice.step_as_' || to_regrole(quote_ident(role))::oid || '($1, $2, $3, $4, $5, $6, $7)' INTO result
+    USING role, format(given ->> 'SQL', VARIADIC names), decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
+      (given -> 'Room')::bigint;
+  unused := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+  unused := set_config('backtrace_functions', told, true);
+  IF given ? 'Prepares' THEN
+    SELECT json_build_object('Parameters', parameter_types::oid[]::bigint[]) INTO result FROM pg_prepared_statement() WHERE name = given ->> 'Prepares';
+    EXECUTE format('DEALLOCATE %I', given ->> 'Prepares');
+  ELSIF given ->> 'Form' = 'shape' THEN -- each NULL of the record is its type and a length
+    SELECT json_build_object('Texts', result -> 'Texts', 'Parameters', array_agg(base::bigint ORDER BY at)) INTO result
+    FROM decode(result -> 'Binaries' ->> 0, 'base64') sent, generate_series(5, length(sent), 8) at,
+      sluice.base_type(('x' || encode(substr(sent, at, 4), 'hex'))::bit(32)::bigint::oid, -1);
+  END IF;
+  RETURN result;
+END $$;
+
+-- Tells the node something, and obeys until it has the answer. A savepoint is one level of recursion.
+CREATE FUNCTION pg_sluice.serve(kind text, report json) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  given jsonb;
+  inner_order jsonb;
+  detail text; hint text; context text; in_schema text; in_table text; in_column text; in_type text; in_constraint text;
+BEGIN
+  LOOP
+    given := pg_sluice.ask(kind, report);
+    kind := given ->> 'Kind';
+    IF kind = 'step' THEN
+      report := pg_sluice.step(given);
+    ELSIF kind = 'save' THEN
+      BEGIN
+        report := NULL;
+        inner_order := pg_sluice.serve(kind, report);
+        kind := inner_order ->> 'Kind';
+        IF kind <> 'release' THEN
+          RETURN inner_order;
+        END IF;
+      EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
+        GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL, hint = PG_EXCEPTION_HINT, context = PG_EXCEPTION_CONTEXT, in_schema = SCHEMA_NAME,
+          in_table = TABLE_NAME, in_column = COLUMN_NAME, in_type = PG_DATATYPE_NAME, in_constraint = CONSTRAINT_NAME;
+        kind := 'caught';
+        report := json_build_object('Height', given -> 'Height', 'Error', json_build_object('Code', SQLSTATE, 'Message', SQLERRM, 'Detail', detail, 'Hint', hint,
+          'Where', context, 'SchemaName', in_schema, 'TableName', in_table, 'ColumnName', in_column, 'DataTypeName', in_type, 'ConstraintName', in_constraint));
+      END;
+    ELSE
+      RETURN given;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Runs steps on a backend that is not waiting. Only the node can have any for it.
+CREATE FUNCTION sluice.attend() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (pg_sluice.serve('ready', NULL) ->> 'Kind') || pg_sluice.set_state('{}');
+END $$;
+
+-- Waits for the gateway, and then goes on with the given state.
+CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  reply CONSTANT jsonb := pg_sluice.serve('call', report);
+  unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
+    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:]);
+BEGIN
+  RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
+END $$;
+
+CREATE FUNCTION pg_sluice.call(role name, statement text, want text, steady boolean, arguments json, settings text[]) RETURNS text LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state CONSTANT bigint[] := pg_sluice.state();
+BEGIN
+  IF statement IS NULL THEN
+    RAISE null_value_not_allowed USING MESSAGE = 'query string argument of EXECUTE is null';
+  END IF;
+  RETURN pg_sluice.await(state, json_build_object('Role', role, 'SQL', statement, 'Want', want, 'Steady', steady, 'Packed', arguments, 'Settings', settings,
+    'Triggers', pg_trigger_depth(), 'InTrigger', sluice.backend_trigger_depth() > state[4])) ->> 'SQL';
+END $$;
+
+-- Has the gateway run a statement with the caller's rights, and returns a SELECT of its rows as constants.
+-- This body is bound by OID, so it reaches a schema in which its caller can name nothing.
+CREATE FUNCTION sluice.call(statement text, want text, steady boolean, arguments json, settings text[]) RETURNS text LANGUAGE sql
+  RETURN pg_sluice.call(current_user, statement, want, steady, arguments, settings);
+
+-- A call's arguments, spelled so that they read the same under any settings. The binary form tells their types.
+CREATE FUNCTION sluice.pack(arguments record) RETURNS json LANGUAGE plpgsql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS $$
+BEGIN
+  RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(pg_catalog.record_send(arguments), 'base64'));
+END $$;
+
+-- These stand in for expressions, and for the statements of SQL functions. They run no text but the gateway's.
+CREATE FUNCTION sluice.call_for_truth(statement text, want text, steady boolean, arguments json, settings text[], OUT truth boolean) LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE sluice.call(statement, want, steady, arguments, settings) INTO truth;
+END $$;
+
+CREATE FUNCTION sluice.call_for_row(statement text, want text, steady boolean, arguments json, settings text[]) RETURNS record LANGUAGE plpgsql AS $$
+DECLARE
+  answer record;
+BEGIN
+  EXECUTE sluice.call(statement, want, steady, arguments, settings) INTO answer;
+  RETURN answer;
+END $$;
+
+CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT format('SELECT %s FROM (%s) AS answer (%s)', string_agg('c' || n || '::' || format_type(type, -1), ', ' ORDER BY n), answer, string_agg('c' || n, ', ' ORDER BY n))
+    FROM unnest(types) WITH ORDINALITY AS t (type, n));
+END $$;
+
+CREATE FUNCTION sluice.call_for_rows(statement text, want text, steady boolean, arguments json, settings text[], types regtype[]) RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY EXECUTE sluice.cast_answer(sluice.call(statement, want, steady, arguments, settings), types);
+END $$;
+
+-- Begins each block that has a handler, so that the gateway sets a savepoint before the block's first call. A block
+-- ranks above all that enclose it. A false claim can only lose a savepoint, and the gateway notices if it needs that.
+CREATE FUNCTION sluice.enter_block(depth integer) RETURNS boolean LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+  stack text;
+BEGIN
+  IF state[1] IS NULL THEN
+    RETURN false;
+  END IF;
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  state[3] := least(nullif(state[3], 0), greatest(1, (octet_length(stack) - octet_length(replace(stack, chr(10), ''))) * 10000::bigint + depth));
+  RETURN pg_sluice.set_state(state) IS NULL;
+END $$;
+
+-- Whether a table is a reference table, and this is not its first copy. AFTER triggers that call do nothing there.
+CREATE FUNCTION sluice.is_further_copy(target oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN sluice.own_shard() <> 0 AND EXISTS (SELECT FROM pg_seclabel WHERE (objoid, classoid, provider, label) = (target, 'pg_class'::regclass, 'sluice', 'reference'));
+END $$;
+
+-- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
+CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+  passes CONSTANT integer := CASE tg_when WHEN 'BEFORE' THEN 5 ELSE 6 END;
+  reply jsonb;
+  unused text;
+BEGIN
+  IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5) THEN
+    state[7] := passes - 5;
+    IF state[passes] = 0 THEN
+      reply := pg_sluice.await(state, json_build_object('Cue', tg_when));
+      state := pg_sluice.state();
+      state[passes] := reply -> 'Passes';
+    END IF;
+    state[passes] := greatest(-1, state[passes] - 1);
+    unused := pg_sluice.set_state(state);
+  END IF;
+  IF tg_op = 'DELETE' THEN
+    RETURN OLD;
+  END IF;
+  RETURN NEW;
+END $$;
+
+-- Gives a table such triggers for these kinds of write, as in pg_trigger.tgtype. DROP TRIGGER would keep readers out too.
+CREATE FUNCTION sluice.set_cues(target regclass, before integer, after integer, token bytea) RETURNS void
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+DECLARE
+  t record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target);
+  WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc RETURNING oid)
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone);
+  FOR t IN SELECT timing, string_agg(event, ' OR ' ORDER BY bit) AS events
+    FROM (VALUES ('BEFORE', before), ('AFTER', after)) AS w (timing, kinds) JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
+    GROUP BY timing
+  LOOP
+    EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW EXECUTE FUNCTION pg_sluice.cue()', ' Cue_sluice_' || t.timing, t.timing, t.events, target);
+  END LOOP;
+  UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc;
+  -- This makes backends read the table's triggers again, and shard 0 describe it.
+  UPDATE pg_class SET relname = relname WHERE oid = target;
+END $$;
+
+-- Sets the notes of foreign keys aside, under a round that no statement has, or brings them back. Those of a statement that is still
+-- writing rows must not be checked with the notes of the statements that its triggers call for. They keep a guard of the commit.
+CREATE FUNCTION sluice.shelve_key_notes(shelf bigint, back boolean, token bytea) RETURNS void
+  LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+DECLARE
+  own CONSTANT xid8 := pg_current_xact_id_if_assigned();
+  source bigint := pg_sluice.round();
+  target bigint := -shelf;
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF back THEN
+    target := coalesce(source, set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true)::bigint);
+    source := -shelf;
+  END IF;
+  SET CONSTRAINTS sluice.keys_checked DEFERRED;
+  WITH moved AS (DELETE FROM sluice.key_notes WHERE xid = own AND round = source AND (change > 1 OR back) RETURNING *)
+  INSERT INTO sluice.key_notes SELECT xid, target, row_number() OVER () = 1, noted, key, digest, owner, change, shown, subject FROM moved;
+END $$;
+
+-- A body as its user wrote it; see routine.WithOwnText. The gateway puts this around pg_proc.prosrc.
+CREATE FUNCTION sluice.own_text(body text) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+  RETURN coalesce(convert_from(decode(substring(body FROM chr(10) || '--sluice:((?:[0-9a-f]{2})+)$'), 'hex'), 'UTF8'), body);
+
+CREATE FUNCTION sluice.backend_functiondef(oid) RETURNS text LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'pg_get_functiondef';
+CREATE FUNCTION sluice.function_definition(routine oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+  RETURN (SELECT coalesce((SELECT replace(definition, prosrc, sluice.own_text(prosrc)) FROM pg_proc WHERE oid = routine), definition) COLLATE "default"
+    FROM sluice.backend_functiondef(routine) definition);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_get_functiondef(oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN sluice.function_definition($1);

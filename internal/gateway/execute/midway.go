@@ -1,0 +1,123 @@
+package execute
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A statement's notes of keys are usually taken at its end. One that its code calls for may look a row up by
+// an entry that is still only noted, or take those notes with its own. So they are dealt with first.
+
+// midwayNotes follows a calling batch's notes.
+type midwayNotes struct {
+	// noted are the shards that have ever reported any, and shelved those that may have notes of foreign keys set aside.
+	noted, shelved []int
+	// undone says that a rollback may have brought notes back.
+	undone bool
+}
+
+// handOverNotes comes before q runs for a call of part i.
+func (c *calling) handOverNotes(i int, q *plan.Query) error {
+	r := c.run
+	if !q.ChangesGlobalKeys && !c.mayHaveWritten(q, false) {
+		return nil
+	}
+	var shards []int
+	for n, stop := range c.stops {
+		if stop.Noted || c.notes.undone {
+			shards, stop.Noted = append(shards, c.parts[n].Shard), false
+		}
+	}
+	if c.notes.undone = false; shards == nil {
+		return nil
+	}
+	if r.keyWrites.relocating {
+		return sqlerr.Unsupported("Insert the new row and delete the old one, in one transaction.",
+			"while rows move to another shard, their triggers cannot use their table, or a key across shards")
+	}
+	unnest, err := r.env.nesting.Nest(false)
+	if err != nil {
+		return err
+	}
+	defer unnest()
+	// A row may refer to one that the statement has yet to write.
+	if stop := c.stops[i]; !stop.Written && (stop.InTrigger || r.writesRows()) {
+		c.notes.shelved = slices.Compact(slices.Sorted(slices.Values(append(c.notes.shelved, shards...))))
+		if err := c.moveNotes(shards, false); err != nil {
+			return err
+		}
+	}
+	// The statement's own checker may be in the middle of an action, whose triggers these are.
+	side := &Run{x: r.x, session: r.session, env: r.env, times: c.batch.Times}
+	side.keyWrites = side.newKeyWrites()
+	side.keyWrites.shards, side.keyWrites.deferring = shards, r.keyWrites.deferring
+	side.keyWrites.checker.TakeOver(&r.keyWrites.checker)
+	if err := side.updateEntries(); err != nil {
+		return err
+	}
+	return c.kept.notices.add(side.keyWrites.checker.Notices)
+}
+
+// spareChecks follows the batch. Its shards have told whether they have notes, so the others need not be asked.
+func (c *calling) spareChecks() {
+	w := c.run.keyWrites
+	w.shards = slices.DeleteFunc(w.shards, func(shard int) bool {
+		told := false
+		for _, part := range c.batch.Statements {
+			if part.Shard == shard {
+				told = part.MayCall()
+			}
+		}
+		return told && !slices.Contains(c.notes.noted, shard)
+	})
+}
+
+func (c *calling) unshelveNotes() error {
+	shards := c.notes.shelved
+	if c.notes.shelved = nil; shards == nil {
+		return nil
+	}
+	return c.moveNotes(shards, true)
+}
+
+func (c *calling) moveNotes(shards []int, back bool) error {
+	b := c.batch
+	b.Statements, b.Later, b.Schema = globalkey.Shelve(shards, c.run.env.depth+1, back), nil, 0
+	_, err := c.run.env.exchange(b)
+	return err
+}
+
+// query returns the statement of a batch that has only one, or nil if that is COPY or the gateway's own.
+func (r *Run) query() *plan.Query {
+	if len(r.jobs) == 0 {
+		return nil
+	}
+	p := r.jobs[0].statement.Plan
+	if explained, ok := p.Statement.(*plan.Explain); ok {
+		p = explained.Plan
+	}
+	q, _ := p.Statement.(*plan.Query)
+	return q
+}
+
+// writesRows reports whether that statement may fire triggers by itself, and not only through its functions.
+func (r *Run) writesRows() bool {
+	q := r.query()
+	return q == nil || q.WritesInWith || !slices.Contains([]string{"SELECT", "CALL", "DO"}, q.Command)
+}
+
+// rowOrder returns the shard of each row, unless the shards may as well fire their triggers one after another.
+func (r *Run) rowOrder() []int {
+	if len(r.jobs) == 0 || !r.env.Catalog.CallsRowByRow(r.jobs[0].statement.Plan.Reached()) {
+		return nil
+	}
+	return r.owners
+}
+
+func (r *Run) callsSteadily() bool {
+	q := r.query()
+	return q != nil && q.CallsSteadily
+}

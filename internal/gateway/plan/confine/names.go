@@ -1,0 +1,60 @@
+package confine
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// Site implements catalog.Prover.
+func (Prover) Site(c *catalog.Catalog, f *catalog.Function, row *catalog.Relation, site *routine.Code) string {
+	return newProof(c, f, row).checkSteps(site.Steps)
+}
+
+// Names implements catalog.Prover.
+func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code) routine.Resolver {
+	return func(statement *pg.Node) func(*pg.Node) routine.Meaning {
+		p := newProof(c, f, nil)
+		path := p.schemas(site.Steps[0])
+		bound := p.bindNode(statement, path)
+		if bound == nil {
+			return nil
+		}
+		var sources []*scope.Source
+		for _, q := range bound.Queries {
+			sources = append(sources, q.Sources...)
+		}
+		sources = slices.DeleteFunc(sources, func(s *scope.Source) bool {
+			return slices.ContainsFunc(bound.Views, func(v scope.View) bool { return v.Holds(s) && !v.Is(s) })
+		})
+		unsure := slices.ContainsFunc(sources, func(s *scope.Source) bool { return p.hidesColumns(s, path) })
+		return func(name *pg.Node) routine.Meaning {
+			parts := tree.Strings(name.GetColumnRef().GetFields())
+			_, isLabel := bound.Positions[name]
+			switch {
+			case isLabel:
+				return routine.Label
+			case bound.Columns[name.GetColumnRef()] != nil:
+				return routine.Column
+			case len(parts) > 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return s.Name == parts[0] && (s.Open || tree.IsStar(name)) }):
+				return routine.Column
+			case len(parts) == 1 && unsure:
+				return routine.MaybeColumn
+			}
+			return routine.NoColumn
+		}
+	}
+}
+
+// hidesColumns reports whether a source is a table or a user's function whose columns are not known.
+func (p *proof) hidesColumns(s *scope.Source, path catalog.Path) bool {
+	return s.Open && s.CTE == nil && s.Subquery == nil && (s.Table != nil || tree.Any(s.Node, func(n *pg.Node) bool {
+		schema, name := tree.Name(n.GetFuncCall().GetFuncname())
+		return slices.ContainsFunc(p.catalog.Functions(path, schema, name), func(f *catalog.Function) bool { return !f.Builtin() })
+	}))
+}

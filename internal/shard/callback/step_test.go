@@ -1,0 +1,49 @@
+package callback
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+)
+
+func TestClassify(t *testing.T) {
+	for sql, want := range map[string]string{
+		"select f() update":                                            "SELECT rows",
+		"(SELECT 1) UNION (SELECT 2)":                                  "SELECT rows",
+		"/* c */ INSERT INTO t (a) SELECT t.returning FROM t":          "INSERT",
+		"INSERT INTO t (a) VALUES (1) RETURNING *":                     "INSERT rows",
+		"WITH update AS (DELETE FROM t RETURNING *) TABLE update":      "SELECT rows",
+		"WITH w (a) AS (DELETE FROM t RETURNING a) UPDATE u SET a = 1": "UPDATE",
+		"SET CONSTRAINTS ALL IMMEDIATE":                                "SET",
+	} {
+		got, hasRows := classify(sql)
+		if hasRows {
+			got += " rows"
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q", sql, got, want)
+		}
+	}
+}
+
+func TestParametersStayValues(t *testing.T) {
+	got := withConstants(`SELECT $1 % 2, '$2', $2, $3, f($4)`, [][]byte{[]byte(`'%1$s\`), nil, {}}, []uint32{25, 23})
+	if want := `SELECT (E'''%%1$s\\'::%1$s) %% 2, '$2', (NULL::%2$s), (E''), f(($1))`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	f.Add(`a,"b"\`, "", []byte{0, 0, 0, 1, 0, 0, 0, 25, 0, 0, 0, 1, 'x'})
+	f.Fuzz(func(t *testing.T, first, last string, binary []byte) {
+		quote := strings.NewReplacer(`"`, `""`, `\`, `\\`).Replace
+		got, ok := cutTextRecord(`("`+quote(first)+`",,"`+quote(last)+`")`, 3)
+		if want := [][]byte{[]byte(first), nil, []byte(last)}; !ok || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+		cutTextRecord(first, anyWidth)
+		if types, values, ok := cutBinaryRecord(binary); ok && len(types) != len(values) {
+			t.Errorf("%d types for %d values", len(types), len(values))
+		}
+	})
+}

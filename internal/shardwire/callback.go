@@ -1,0 +1,133 @@
+package shardwire
+
+import (
+	"encoding/json"
+
+	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// MaxAnswer is the most bytes of rows that stored code gets from one call, or from one shard for it.
+const MaxAnswer = 64 << 20
+
+// Nesting is the part that a statement has in the calls of stored code.
+type Nesting struct {
+	// MayCall lets its code call. It must be the last statement of a Request that says Keep and has Times.
+	// Its rows then end with a Callback, and unless that says Ended its backend waits for a statement with a Reply.
+	MayCall bool
+	// Cued has the first triggers of its rows wait in the same way.
+	Cued bool
+	// Copies marks COPY FROM STDIN in place of CopiesIn. Input is then all its data.
+	Copies bool
+	Input  []byte
+	// Reply, in place of SQL, has the innermost statement that waits go on. The savepoints that were set meanwhile are released.
+	Reply []byte
+
+	// Caller has the role and settings of the code that called for the statement. Foreign says that they are not the session's.
+	Caller  Settings
+	Foreign bool
+	// Triggers is how many that code lies within. Only a Foreign statement is sure to be told.
+	Triggers int
+}
+
+// MayCall reports whether s's code may call back.
+func (s *Statement) MayCall() bool { return s.Nesting != nil && s.Nesting.MayCall }
+
+// Resumes reports whether s is the rest of a statement that has called.
+func (s *Statement) Resumes() bool { return s.Nesting != nil && len(s.Nesting.Reply) > 0 }
+
+func appendNesting(b []byte, n *Nesting, texts *link.Texts) []byte {
+	if n == nil {
+		return appendNumbers(b, 0)
+	}
+	bits := uint64(1)
+	for i, bit := range n.bits() {
+		if *bit {
+			bits |= 2 << i
+		}
+	}
+	b = appendKnown(appendNumbers(b, bits, uint64(n.Triggers)), string(n.Caller), texts)
+	b = texts.Lend(appendNumbers(b, uint64(len(n.Input))), n.Input)
+	return texts.Lend(appendNumbers(b, uint64(len(n.Reply))), n.Reply)
+}
+
+func (d *decoder) nesting(texts link.Heard) *Nesting {
+	bits := d.number()
+	if bits == 0 {
+		return nil
+	}
+	n := &Nesting{Triggers: int(d.number()), Caller: Settings(d.known(texts)), Input: d.bytes(), Reply: d.bytes()}
+	for i, bit := range n.bits() {
+		*bit = bits&(2<<i) != 0
+	}
+	return n
+}
+
+func (n *Nesting) bits() [4]*bool { return [...]*bool{&n.MayCall, &n.Cued, &n.Copies, &n.Foreign} }
+
+// Cue names the triggers that wait for their turn.
+type Cue string
+
+// The cues, in the order in which a statement comes to them.
+const (
+	CueBefore Cue = "BEFORE"
+	CueAfter  Cue = "AFTER"
+)
+
+// CallbackType is that of the message in Rows that holds a Callback. PostgreSQL has none such.
+const CallbackType = '?'
+
+// Callback tells where a statement that MayCall has stopped: at its end, at a Cue, or else at a Call.
+type Callback struct {
+	Ended bool `json:",omitempty"`
+	Cue   Cue  `json:",omitempty"`
+	Call
+	// Standing is that of the last Reply that no exception has undone since.
+	Standing int64
+	// Entered, unless zero, is the rank of the outermost block with a handler that the code has entered since then.
+	// Blocks that were entered earlier, and do not rank below it, have ended.
+	Entered int64 `json:",omitempty"`
+	// Noted says that the shard has notes of keys, and Written that the statement has come to its AFTER triggers.
+	Noted, Written bool `json:",omitempty"`
+}
+
+// Call is a statement that code wants run.
+type Call struct {
+	SQL    string    `json:",omitempty"`
+	Types  []uint32  `json:",omitempty"`
+	Values []*string `json:",omitempty"`
+	// Want is a routine.Want.
+	Want string `json:",omitempty"`
+	// Steady says that the code reads by the snapshot of the statement that runs it.
+	Steady bool `json:",omitempty"`
+	// Triggers is pg_trigger_depth. InTrigger says that the calling statement has fired one of those.
+	Triggers  int  `json:",omitempty"`
+	InTrigger bool `json:",omitempty"`
+	// Role is the current one. The code cannot forge that, as it can its statement and settings.
+	Role string `json:",omitempty"`
+	// Settings has names and values in turn.
+	Settings []string `json:",omitempty"`
+}
+
+// Reply answers a Callback.
+type Reply struct {
+	// SQL gives a Call's rows, unless that has an Error.
+	SQL   string        `json:",omitempty"`
+	Error *sqlerr.Error `json:",omitempty"`
+	// Passes is how many rows a Cue lets through, or -1 for all.
+	Passes   int64
+	Standing int64
+}
+
+// Append adds c to some Rows.
+func (c *Callback) Append(rows []byte) []byte {
+	body, _ := json.Marshal(c) // strings and numbers always encode
+	return pgwire.Append(rows, CallbackType, body)
+}
+
+// Encode returns r for Nesting.Reply.
+func (r *Reply) Encode() []byte {
+	body, _ := json.Marshal(r) // strings and numbers always encode
+	return body
+}

@@ -1,0 +1,67 @@
+# Stored code that calls back
+
+How do triggers, functions and `DO` blocks use rows of other shards, with PostgreSQL's answers?
+
+## The problem
+
+Stored code ran on one shard, and was refused unless it was proved to stay there. A ticket marketplace that was written for one PostgreSQL has 12 triggers. Five of them audit, publish to an outbox, check a parent or balance a transfer, and so leave their shard. With keys across shards already built, those five still kept 50 of its 76 test steps from matching.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Note the rows that code writes elsewhere, and forward them when the statement ends | It serves the audit and the outbox. Code could read nothing elsewhere, and catch no error. |
+| Interpret PL/pgSQL in the gateway | It must copy every rule of the language, and a `BEFORE` trigger still needs a way back from the middle of a statement. |
+| Let the backend open its own connection to the other shard | That is another transaction, with another snapshot. It waits for its own caller's locks. |
+| **Call back**: PostgreSQL runs the code, and hands single statements to the gateway | Chosen. |
+
+None of the first three was built.
+
+## A call ends its Request
+
+The first design had a new message for calls, sent in mid-Request. The core would then have needed a state for a branch that runs and waits at once, with its own rules for the outbox, gates, parking and the search for deadlocks.
+
+Instead the node reports a call as the end of the statement. The gateway later sends "the rest" as another statement, with the same `Access`. In between the branch is idle, as far as the core can tell, and takes Requests. So `shard/core` did not change by a line:
+
+- A call's arguments leave through the outbox, as rows do.
+- The lock rule is applied at each call. "Lock here, count there" therefore sees the last holder.
+- A caller that waits is no part of any cycle of waits, and holds no gate.
+
+`shard/callback` pays for that, by making a backend that waits inside PL/pgSQL look like one that speaks the protocol.
+
+| The protocol has | A waiting backend gets |
+| --- | --- |
+| Parameters | Constants in the text. Only the node's token stays a parameter, since code can read its statement in `PG_CONTEXT`. |
+| Rows in either format | `record_out` and `record_send`, taken apart by the node |
+| Describe | `PREPARE` for the parameters. For the columns, a `SELECT` of what the statement returns, under `WHERE false`. PostgreSQL 15 lists no result types of a prepared statement. |
+| Savepoints | A level of recursion with an exception block |
+
+The backend reports by `RAISE INFO` and only fetches its orders through `dblink`. Reporting through `dblink` too would put a call out of order with the notices and half-sent rows before it.
+
+## Rewriting
+
+A call carries its statement's text, not the number of a place in the catalog. That made `DO` blocks and `EXECUTE` the same case as functions. It gives no rights, since the statement runs as the role that called.
+
+What is left of a body once its calls are blanked out is analysed as all code was before. So the prover needed no notion of calls: a key that comes from one is simply not local. The calling statement claims only what is left, and each call makes a claim of its own. Claiming everything would have made an insert with an audit trigger conflict with all readers of the audit table on its shard.
+
+Helpers such as `sluice.call_for_row` take a call's arguments and never SQL to run. An earlier sketch had `first_row(text)`, with which any role could have run text that the planner had not seen.
+
+## Exceptions
+
+A handler rolls back its own shard. The others must follow.
+
+| Way | Result |
+| --- | --- |
+| A savepoint before each call under a handler | A loop leaves one for each call, up to the limit of 10,000. Not built. |
+| Calls at the start and end of each block | Two round trips for each block, and `RETURN` and `EXIT` skip the end. Not built. |
+| Each block notes its rank when it is entered | Chosen. The next call tells the gateway, which releases the savepoints of that rank and above and sets one. So there are no more than blocks are nested. |
+
+The number of the last call that stands is kept in a setting, so it rolls back with the block. It is a setting that only the superuser can change: a role that could lower it would undo the far half of a definer's transfer.
+
+## Order
+
+Without cues, an `AFTER` trigger on one shard could call while another shard had not written yet. Now all parts start together, which gives them one snapshot, and stop at their first trigger. `calls.Order` lets them on by the order of the rows. Only tables whose triggers call have the hidden triggers.
+
+## Keys
+
+A call may look a row up by a global key whose entry is only noted so far. So the notes are taken first, if the call can meet them. Checking foreign keys then too would fail an `INSERT` whose first row refers to its last, so those notes are shelved until all rows are written.
