@@ -99,4 +99,8 @@ func TestJoinsOffTheShardKey(t *testing.T) {
 		p.agree(statement{sql: "SELECT s.at, l.seat FROM sales s LEFT JOIN listings l ON l.event = s.event AND l.id = s.listing ORDER BY s.id LIMIT 5", ordered: true})
 		p.both("SET DateStyle = ISO")
 	}
+	// One shard fails, and the others look for their files only once those are gone.
+	p.both("BEGIN; SAVEPOINT s")
+	p.agree(statement{sql: "UPDATE sales SET paid = CASE WHEN id = 1 THEN 1 / (id - 1) WHEN pg_sleep(0.1) IS NOT NULL THEN (SELECT max(price) FROM listings) END WHERE id < 7"})
+	p.both("ROLLBACK TO s; COMMIT")
 }

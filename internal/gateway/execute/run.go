@@ -183,6 +183,9 @@ func (j *job) explain(err error) error {
 	if j.changed && errors.Is(err, txn.ErrStaleSchema) {
 		return txn.RestartOutdated()
 	}
+	if lostFile(err) {
+		return txn.Restart(sqlerr.From(err).Message)
+	}
 	if j.rewritten {
 		return withoutPosition(err)
 	}

@@ -156,6 +156,12 @@ func explainUpload(err error, shard int) error {
 	return attempt.ShardLost(shard, err)
 }
 
+// lostFile reports whether a shard has not found one of its files.
+func lostFile(err error) bool {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	return ok && e.Code == "55000" && e.SchemaName == "sluice" && e.TableName == "stash"
+}
+
 // owners is the shard of each spilled row, in their order.
 type owners struct {
 	queue *boundary.Queue
