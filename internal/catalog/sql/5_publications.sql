@@ -77,19 +77,26 @@ BEGIN
 END $$;
 
 -- The columns of each unique key of a distributed table. They are no part of its layout, since shards build indexes at their own pace.
-CREATE FUNCTION pg_sluice.handed_keys(target oid) RETURNS TABLE (columns name[], global boolean) LANGUAGE sql STABLE AS $$
-  SELECT DISTINCT array_agg(a.attname ORDER BY a.attname), bool_and(a.attnum <> k.attnum) OR bool_or(indexprs IS NOT NULL)
-  FROM sluice.shard_keys k JOIN pg_index ON indrelid = relation AND indisunique JOIN pg_attribute a ON attrelid = relation AND a.attnum > 0
-  WHERE relation = target AND (a.attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs::text ~ format(':varattno %s ', a.attnum)) GROUP BY indexrelid ORDER BY 1, 2;
+-- A predicate is left out if it names users' objects, which a writer may have no right to.
+CREATE FUNCTION pg_sluice.handed_keys(target oid) RETURNS TABLE (columns name[], used name[], predicate text, global boolean) LANGUAGE sql STABLE AS $$
+  SELECT DISTINCT array_agg(a.attname ORDER BY a.attname) FILTER (WHERE keyed), array_agg(a.attname ORDER BY a.attname),
+    min(pg_get_expr(indpred, target)) FILTER (WHERE indpred::text !~ '(id|no|type) [0-9]{5}'), bool_and(a.attnum <> k.attnum OR NOT keyed) OR bool_or(indexprs IS NOT NULL)
+  FROM sluice.shard_keys k JOIN pg_index ON indrelid = relation AND indisunique JOIN pg_attribute a ON attrelid = relation AND a.attnum > 0,
+    format(':varattno %s ', a.attnum) mention, coalesce(a.attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs::text ~ mention, false) keyed
+  WHERE relation = target AND (keyed OR indpred::text ~ mention) GROUP BY indexrelid HAVING bool_or(keyed) ORDER BY 1, 2, 3, 4;
+$$;
+
+CREATE FUNCTION pg_sluice.row_of(side text, columns name[]) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT 'ROW(' || string_agg(format('%s.%I', side, c), ', ') || ')' FROM unnest(columns) c;
 $$;
 
 -- SQL for the hashes of those keys in the row OLD or NEW. Two equal hashes only suggest an order, so they need not be exact.
 CREATE FUNCTION pg_sluice.key_hashes(target oid, event text, side text) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(string_agg(format('CASE WHEN %s THEN int8send(hashtextextended(lower(ROW(%s)::text COLLATE "C"), %s)) ELSE %L END',
-    CASE event WHEN 'UPDATE' THEN format('record_image_ne(ROW(%s), ROW(%s))', before, after) ELSE 'true' END,
-    CASE side WHEN 'OLD' THEN before ELSE after END, hashtext(columns::text), ''), ' || '), 'NULL')
-  FROM pg_sluice.handed_keys(target), LATERAL (SELECT string_agg(format('OLD.%I', c), ', '), string_agg(format('NEW.%I', c), ', ') FROM unnest(columns) c) AS l (before, after)
-  WHERE event = 'UPDATE' OR (event, side) = ('DELETE', 'OLD') OR (event, side) = ('INSERT', 'NEW') AND global;
+  SELECT coalesce(string_agg(format('CASE WHEN %s THEN int8send(hashtextextended(lower(%s::text COLLATE "C"), %s)) ELSE %L END',
+    concat_ws(' AND ', 'true', CASE WHEN event = 'UPDATE' THEN format('record_image_ne(%s, %s)', pg_sluice.row_of('OLD', used), pg_sluice.row_of('NEW', used)) END,
+      'pg_sluice.passes(' || quote_literal(predicate) || ', ' || side || '.*) = 1'),
+    pg_sluice.row_of(side, columns), hashtext(columns::text), ''), ' || '), 'NULL')
+  FROM pg_sluice.handed_keys(target) WHERE event = 'UPDATE' OR (event, side) = ('DELETE', 'OLD') OR (event, side) = ('INSERT', 'NEW') AND global;
 $$;
 
 -- A line is the action, the layout's id, a digit for each filter, a space, and the old and the new row. See ParseChange in package pgoutput.

@@ -59,6 +59,7 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 var (
 	psqlGuard     = regexp.MustCompile(`(?m)^\\(un)?restrict \w{63}$`)
 	defaultsOwner = regexp.MustCompile(`^ALTER DEFAULT PRIVILEGES FOR ROLE (("[^"]*")+|\S+)`)
+	authorization = regexp.MustCompile(`^(RE)?SET SESSION AUTHORIZATION`)
 	// setting matches the statements that change only the session.
 	setting = regexp.MustCompile(`(?i)^(SET|RESET|SELECT pg_catalog.set_config)\b`)
 )
@@ -145,6 +146,7 @@ func refusal(statement string, err error) error {
 }
 
 // define runs the statements that have not run yet. Each commits together with the count of those that have.
+// That is written first, so that the next command waits for a statement which a dead one has left running.
 func (j *job) define(ctx context.Context, statements []string) error {
 	config, err := configure(j.To) // a materialized view is filled under the database's own formats
 	if err != nil {
@@ -155,12 +157,15 @@ func (j *job) define(ctx context.Context, statements []string) error {
 		return err
 	}
 	defer cluster.close()
+	var grantor string
 	for i, statement := range statements {
 		switch {
+		case authorization.MatchString(statement):
+			grantor = statement
 		case setting.MatchString(statement):
 			err = cluster.run(ctx, statement)
 		case i >= j.state.Done:
-			err = cluster.run(ctx, fmt.Sprintf("%s\n; SET LOCAL ROLE NONE; UPDATE sluice_import.state SET done = %d", statement, i+1))
+			err = cluster.run(ctx, fmt.Sprintf("RESET SESSION AUTHORIZATION; UPDATE sluice_import.state SET done = %d; %s; %s", i+1, grantor, statement))
 			j.progress("%d of %d statements", i+1, len(statements))
 		}
 		if err != nil {

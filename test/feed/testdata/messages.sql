@@ -127,3 +127,9 @@ CREATE PUBLICATION p FOR TABLE t
 SLOT
 UPDATE t SET place = place - 1; UPDATE t SET place = place - 1
 UPDATE t SET k = k - 1
+ALTER TABLE t ADD chosen bool, ADD owner int DEFAULT 1; CREATE UNIQUE INDEX ON t (owner) WHERE chosen
+SET enable_seqscan = off; SET enable_bitmapscan = off; UPDATE t SET chosen = true WHERE k = 0
+UPDATE t SET chosen = k = 1 WHERE k IN (0, 1)
+UPDATE t SET chosen = k = 2 WHERE k IN (1, 2)
+UPDATE t SET chosen = k = 3 WHERE k IN (2, 3)
+UPDATE t SET chosen = k = 4 WHERE k IN (3, 4)
