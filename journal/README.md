@@ -46,6 +46,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [lock-scenarios](lock-scenarios.md) | How is the lock rule checked for pairs that nobody thought of? |
 | | [contention](contention.md) | How do transactions queue for contested rows? |
 | | [hot-rows](hot-rows.md) | What bounds transactions on a few hot rows, and who waits? |
+| | [backlogs](backlogs.md) | Why did a row's queue lengthen its own holds? |
+| | [additive](additive.md) | How is an addition answered without its lock, and what must come after the lock? |
 | | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
 | | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |

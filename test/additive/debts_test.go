@@ -50,7 +50,8 @@ func TestOnlyPlainAdditionsArePutOff(t *testing.T) {
 		k.wantLocked(locks, 1, "BEGIN", "UPDATE accounts SET "+clauses)
 		k.a.Run("ROLLBACK")
 	}
-	k.a.Run("BEGIN")
+	k.wantLocked(true, 1, "BEGIN ISOLATION LEVEL SERIALIZABLE", add(1, 1))
+	k.a.RunEach("ROLLBACK", "BEGIN")
 	_, err := k.a.Exec(t.Context(), "UPDATE accounts SET balance = balance + $2 WHERE id = $1", 1, 7)
 	testcluster.Check(t, err)
 	k.wantLocked(false, 1)

@@ -41,6 +41,8 @@ func TestADeclarationFollowsItsColumn(t *testing.T) {
 		{"ALTER TABLE accounts ALTER total TYPE numeric(12, 2)", false},
 		{"CREATE INDEX ON accounts (total); ALTER TABLE accounts ADD UNIQUE (name), ADD CHECK (visits >= 0)", false},
 		{"ALTER TABLE orders ADD FOREIGN KEY (n) REFERENCES accounts DEFERRABLE INITIALLY DEFERRED", false},
+		{"CREATE PUBLICATION totals FOR TABLE accounts", false},
+		{"DROP PUBLICATION totals", false},
 		{"ALTER TABLE accounts ENABLE ROW LEVEL SECURITY", true},
 		{"ALTER TABLE accounts DISABLE ROW LEVEL SECURITY", false},
 		{"CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TRIGGER g AFTER UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION f()", true},

@@ -155,7 +155,11 @@ var plantedInAdditions = []plantedBug{
 	{"a debt is kept across a retry", atomicity,
 		edit{attemptDir + "retry.go", "a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1})", "kept := a.debts; a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1}); a.debts = kept"}},
 	{"a savepoint undoes a payment", atomicity,
-		edit{attemptDir + "payment.go", "c.request.View.Sure = sure", "c.request.View.Sure = sure; a.addSavepoints(c)"}},
+		edit{attemptDir + "payment.go", "sure := a.sureBeside(s)", `if set, serials := a.savepoints.catchUp(s); set != nil {
+			a.errand(s, shardwire.Request{Statements: set, View: a.plainView(s)}).savepoints = serials
+			return nil
+		}
+		sure := a.sureBeside(s)`}},
 	{"a locker is forgotten", lockRule,
 		edit{ledgerDir + "trials.go", "watched && !touch.adds", `watched && !touch.adds && touch.Writes != ""`}},
 	{"a draw comes before the payment", lockRule,

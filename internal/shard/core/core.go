@@ -55,6 +55,7 @@ type Core struct {
 	waits      waits.Table[*Branch]
 	turns      map[shardwire.Row]turn
 	heat       heat.Gauge
+	backlog    heat.Backlog
 	shares     shares
 	committing map[*commit.Entry]*Branch
 	// keepers has the branches with sessions' advisory locks.

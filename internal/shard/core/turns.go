@@ -67,25 +67,23 @@ func (c *Core) waiting(row shardwire.Row) []*waits.Waiter[*Branch] {
 
 func (c *Core) beginTurns(b *Branch) {
 	slices.Sort(b.Request.Turns)
-	c.putBacklogsLast(b)
+	c.putBacklogLast(b)
 	b.turns.taken, b.turns.single = 0, b.turns.single[:0]
 	c.enter(b, queuing)
 }
 
-// putBacklogsLast keeps a row that others wait for from being held while its taker goes on to further rows. Otherwise each
+// putBacklogLast keeps a row that others wait for from being held while its taker goes on to further rows. Otherwise each
 // wait would lead to a retry that holds the row longer. The shard judges that, so that all gateways keep one order. See journal/backlogs.md.
-func (c *Core) putBacklogsLast(b *Branch) {
+func (c *Core) putBacklogLast(b *Branch) {
 	r := b.Request
-	var backlogged []shardwire.Row
-	r.Turns = slices.DeleteFunc(r.Turns, func(row shardwire.Row) bool {
-		if c.heat.Backlogged(row, c.now) && !r.Flags.Has(shardwire.Guessed) {
-			backlogged = append(backlogged, row)
-			return true
-		}
-		return false
-	})
-	if b.Done.Skimmed = backlogged != nil && r.Flags.Has(shardwire.Skims); !b.Done.Skimmed {
-		r.Turns = append(r.Turns, backlogged...)
+	i := slices.IndexFunc(r.Turns, func(row shardwire.Row) bool { return c.backlog.Has(row, c.now) })
+	if i < 0 || r.Flags.Has(shardwire.Guessed) {
+		return
+	}
+	row := r.Turns[i]
+	r.Turns, b.Done.Skimmed = slices.Delete(r.Turns, i, i+1), r.Flags.Has(shardwire.Skims)
+	if !b.Done.Skimmed {
+		r.Turns = append(r.Turns, row)
 	}
 }
 
@@ -213,7 +211,7 @@ func (c *Core) joinQueue(b *Branch, row shardwire.Row, holder *Branch) *Failure 
 	}
 	b.turns.laden, b.turns.waited = laden, true
 	c.Counts.TurnWaits++
-	c.heat.Await(row, c.now)
+	c.backlog.Await(row, c.now)
 	// One that holds nothing, or takes its turns in order, seldom closes a cycle.
 	b.search = search{next: c.now + firstSearch}
 	if laden || len(r.Statements) > 0 && len(b.turns.held) > 0 {

@@ -12,8 +12,6 @@ const (
 	halfLife  = 2 * time.Second
 	// A row that has been taken just once gives up its slot to another.
 	settled = 1.25
-	// backlogMemory is how long a row counts as backlogged after someone has had to wait for it.
-	backlogMemory = 5 * time.Second
 )
 
 // Gauge tells which rows are taken often. Transactions order their locks by it, so its
@@ -25,9 +23,9 @@ type Gauge struct {
 type reading struct {
 	row shardwire.Row
 	// takes is how often the row was taken, with each time decayed until at.
-	takes           float32
-	heat            shardwire.Heat
-	at, backlogEnds time.Duration
+	takes float32
+	heat  shardwire.Heat
+	at    time.Duration
 }
 
 // threshold returns the takes at which a row reaches a heat. It loses that below half of them.
@@ -51,17 +49,4 @@ func (g *Gauge) Take(row shardwire.Row, now time.Duration) shardwire.Heat {
 		r.heat++
 	}
 	return r.heat
-}
-
-// Await notes that someone has to wait for a row.
-func (g *Gauge) Await(row shardwire.Row, now time.Duration) {
-	if r := &g.slots[row.Slot(gaugeBits)]; r.row == row && r.heat > 0 {
-		r.backlogEnds = now + backlogMemory
-	}
-}
-
-// Backlogged reports whether a row is hot, and has lately been waited for.
-func (g *Gauge) Backlogged(row shardwire.Row, now time.Duration) bool {
-	r := &g.slots[row.Slot(gaugeBits)]
-	return r.row == row && now < r.backlogEnds
 }

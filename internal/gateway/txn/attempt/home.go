@@ -12,6 +12,10 @@ import (
 // chooseHome returns the member that should decide, or nil if any will do.
 func (m *committer) chooseHome(members []*Stream) *Stream {
 	home := m.home
+	// Among hot rows, one that had to be waited for is the likeliest to have a queue.
+	if home != nil && home.heat > 0 && !slices.ContainsFunc(members, func(s *Stream) bool { return s.adds }) {
+		return home
+	}
 	for _, s := range members {
 		if !m.homeIsFixed && s.outranks(home) {
 			home = s
