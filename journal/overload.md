@@ -68,7 +68,46 @@ The model then let us [drop the limit of 2,048 waiters](variants/closed-loops-wa
 
 The model's gateway takes no time. Our reading is that a real one needs about a second to read 10,000 sessions, so that all seem to pause, and its own pulse comes late as if it had been stopped. Immediate refusals then keep it that busy. So the limit is back, only sessions that paused before the crowd are hurried, and a late pulse counts only if the process was idle.
 
-**What is missed:** a closed loop of over 2,048 waiters is still refused. A load that starts cold at three times capacity through 1,667 sessions is not. And refusing costs about a third of the goodput where gateways share the shards' cores.
+That left three misses. A closed loop of over 2,048 waiters was refused, a load that started cold at three times capacity through 1,667 sessions was not, and refusing cost about a third of the goodput.
+
+### Late for want of work, or of processors?
+
+A trace of the first second showed what the model lacked. In a closed loop of 10,000, sessions came back after 230 to 280 ms, and in an open one of 1,667 after 70. No threshold tells those apart. But in the open loop, clients answered within 11 ms *in the middle* of a transaction, and in the closed one they had not answered at all. That **turnaround** has all the lateness of client and gateway, and none of the rest.
+
+| Change | What it did on the real system |
+| --- | --- |
+| A new session has rested if it stays away longer than the turnarounds of that moment. Closed loops that show no rest may have any size. | Closed loops were still refused. I had timed from one admission to the next, which includes the trips for `BEGIN` and `Parse`. |
+| Time from the answer to the next message | 1,667 were no longer refused, and 10,000 still were, by the older rule for late returns. |
+| That rule is off while most turnarounds take over 50 ms | No closed loop was refused again, in 17 runs of 1,667 to 10,000 sessions. But on a fast machine five open loops of six were missed: most of their sessions never get to rest. |
+| The first to return speak for those that began with them | Four of nine were caught, as below. |
+| A rest need only be a quarter longer than a turnaround, and not twice as long | Run only on three busy cores. Both open loops were caught. In four closed ones, at most 20 returns of 12,000 passed for rests. |
+| Sessions that began as the gateway woke from a pause all count as open | Before, only those in the queue did, which was 58% in one trace. Two runs at 1.4 times 11,000 statements a second had abandoned more than they refused, probably for that. They were not repeated at that speed. |
+| Sessions known to pause are refused as they arrive | A refusal no longer wakes a session twice, and refusals no longer come in a burst. In the model the p99 is 35 ms. It was not measured alone on the real system. |
+
+Four clusters of 4 shards of 3 ran side by side, each with one gateway on six cores and its client on two. Each load began cold, with 6 to 10 s of warm-up. Goodput is a share of what 300 sessions made just before. The host took processor time from each first run.
+
+| Load | Goodput, % | Admitted p99, ms | |
+| --- | --- | --- | --- |
+| 3 times, 1,667 sessions | 116, 116, 88 | | Never refused. |
+| The same, `--assume-open-loop` | 96, 86, 79 | 205, 291, 248 | None abandoned. |
+| 2 times, 1,667 | 77, 141, 109 | 229, 150 | The last was never refused. |
+| 3 times, 10,000 | 61, 94, 66 | 258, 236 | The first was never refused. |
+| The same before these changes | 83, 72, 54 | 244, 262, 430 | |
+| Closed, 10,000 | 38, 56, 35 | | None refused. Before: 53, 40 and 42%, with over 129,000 refused. |
+| Assumed open, windows twice as wide: 1,667 and 10,000 | 129, 107, 72 and 47, 86, 72 | 248 to 459 | Not kept. |
+| Assumed open, no spare threads | 109, 93, 92 and 30, 74, 58 | 223 to 557 | Not kept. |
+
+**What cannot be had.** At three times this capacity, 1,667 sessions are all busy after 65 ms, before a cold cluster has answered many. From then on the client sends exactly what a closed loop sends. So either both are refused or neither, and the flag lets an operator choose.
+
+**What is still missed** is 90% of the goodput. A refusal costs the gateway about what serving the transaction would, and its profile is flat: a quarter is system calls, and a sixth routing. With 10,000 sessions the gateway takes 230 to 340 µs a statement even when it refuses nothing, against 60 with 300. Runs this short include each session's first preparation of its statements.
+
+### The drain after a failover
+
+Refusals were excused for five seconds. But two seconds of arrears at 85% of the capacity take eleven to drain, and the gateway sees no queue shrink, since the backlog is in the client. The excuse now lasts while transactions end faster than they did before, until three seconds of the earlier rate have been made up.
+
+With a primary killed at 80% of a closed loop's rate, two runs refused nothing, although transactions stayed late for the remaining 20 s. The third, from which the host took time, refused 2,891.
+
+### Queues on the way
 
 Time on the way to a shard counts as congestion when even the quickest request of an interval spent 10 ms longer than usual. A route that has become longer looks the same. So a delay that stays although the window is at its narrowest becomes the usual one.
 
