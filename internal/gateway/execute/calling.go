@@ -76,7 +76,7 @@ func (t callingTxn) serveCalls(b txn.Batch) answers {
 	if r.callsSteadily() {
 		c.batch.Calls = txn.CallsSteadily
 	}
-	var err error
+	err := r.env.nesting.Pay() // a backend that paid while it waits could roll that back with a block of the code
 	for ; err == nil && c.from < len(b.Statements); c.from += len(c.parts) {
 		err = c.runParts()
 	}
