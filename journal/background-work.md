@@ -83,3 +83,7 @@ Two ways would work, and neither was built.
 At scale 0.125, 15 s into a run on freshly loaded data, the disk wrote 1.6 GB a second for 5 s. A write took 3.3 ms where the run's mean was 0.2, and 3.7 s worth of checkouts were late, three quarters of them waiting for durability. No checkpointer was busy. So I took it for the pages that the load had appended on 24 members, which Linux keeps for half a minute.
 
 `backend_flush_after` does not cover extending a file. So after each 16 MiB of WAL a member starts the writing of whatever its files have grown by. It does not wait, since a wait would consume an error that PostgreSQL's next sync must see.
+
+In one pair of runs, the kernel had 2,784 MB of dirty pages as the measured time began, and 357 MB with this. That run of the old build had no burst within its 90 s, so the pages do not simply expire after half a minute, and the first burst's trigger is not known. Without those pages, the busiest 20 s of ten minutes wrote 111 MB a second.
+
+In those ten minutes, at 8,000 statements a second, checkpointers took 1% of one core, replay 10% and autovacuum under 0.5%. The slowest audit took 135 ms. Nothing more was built to make those give way.

@@ -74,4 +74,4 @@ I expected to write one loop that owns the core and all sockets. The counts talk
 
 The rest is cold caches. Backends spend 85% of their time in user code, led by hash look-ups and other first touches of memory, and the node's profile has no function of ours above 1%. Only fewer hops for each statement would change that.
 
-**Cold backends make a stall last.** In the two seconds after a failover, planning was 18% of the backends' time and page faults 12%, and the page guard 26% of the node's: each backend plans each statement six times, and each plan asks for the files' lengths. The outage took 0.9 s, and its backlog 2 s more. A fresh cluster under 17,000 statements a second needed over 30 s to catch up. That may be the collapse that [correctness](correctness.md) records, but nothing here shows it. Backends that are connected and warmed on the standbys would be the next thing to try.
+**Cold backends make a stall last.** In the two seconds after a failover, planning was 18% of the backends' time and page faults 12%, and the page guard 26% of the node's: each backend plans each statement six times, and each plan asks for the files' lengths. The outage took 0.9 s, and its backlog 2 s more. A fresh cluster under 17,000 statements a second needed over 30 s to catch up. That may be the collapse that [correctness](correctness.md) records, but nothing here shows it. Backends that are connected and warmed on the standbys were [tried next](warm-failover.md).

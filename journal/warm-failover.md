@@ -57,3 +57,34 @@ Not built: loading pages ahead. In the first three seconds of a load on fresh da
 ## The first checkpoint
 
 On PostgreSQL 15 a new primary [asked for a checkpoint at once](failover.md#rewinding-on-postgresql-15). That wrote 240 MB in the 0.7 s in which it had its backlog. A busy primary with much to write now lets it keep its pace. If it fails too before that ends, it needs a copy.
+
+## The whole job
+
+Eight shards of 3 and two gateways on ten cores, at scale 0.125 with 2,500 sessions, four exports, 5 s of warm-up and both kills. "After" is 3ac36cda. The third row is 7085f9a6, and the first two are older. "Stolen" is the share of a core that the host took from those ten. The times from the kill are by the nodes' logs, and up to 0.1 s too short.
+
+| | Rate, and seconds | Stolen | Kill to fence, s | To serving | Multi-shard late | Refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 12,000; 210 | 17% | 0.98 | 1.35 | 39% | 67,321 |
+| Before | 15,000; 120 | 39% | 0.72 | 0.96 | 57% | 184,276 |
+| Before | 12,000; 90 | 121% | 0.66 | 1.00 | 66% | 6,732 |
+| After | 12,000; 90 | 45% | 0.01 | 0.46 | 30% | 5,665 |
+| After | 8,000; 600 | 8% | 0.01 | 0.25 | 4.2% | 0 |
+
+The outage is clearly shorter. The late shares mostly follow the host, so they prove no gain, and **the spares, the pool's rule and the paced checkpoint have no figures of their own.** The benchmark's `failover ms` fell less, from 1,056 to 956 and 658, since it first waits for the dead primary's processes to go.
+
+In the long run the primary's kill was not among the 14 worst stalls, so it was worth under 0.35 s.
+
+## What is left: the gateway that survives
+
+| In the long run | Multi-shard late |
+| --- | --- |
+| The first 20 s | 2.1% |
+| From then to the gateway's kill at 200 s | 0.8% |
+| The four seconds of that kill | 1.6 s worth |
+| Each 20 s from 220 s on | 2.8 to 9.2% |
+
+The later stalls came on all shards at once, with `link` as the longest wait of nine in ten, and 3.7 cores idle. That is how a stalled gateway shows. The survivor needs about one core, which is where it [keeps trying one thread in place of two](seats.md). That is a guess. [A patch](variants/keep-second-thread.patch) for f8b9027b makes no such try while the machine has room. It has had no trial on a quiet machine, and so is not applied.
+
+Each of the 1,250 logins reads the catalog's version on shard 0, unless it can share a read. I took that query for one that is planned each time, and split it so that it could not be. A login's time on the shard was 926, 876 and 990 µs before, and 891, 1,037 and 1,184 after, so that was dropped.
+
+A change of timeline still removes the spare WAL segments, and an audit still starts parallel workers at the peak. Neither was priced.

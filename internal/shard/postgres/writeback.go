@@ -14,7 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// Linux keeps what a bulk write appends in memory for half a minute, and then writes gigabytes at once, while each
+// Linux keeps what a bulk write appends in memory for a while, and then writes gigabytes at once, while each
 // commit's flush waits behind them. So a member has its files' new parts written as they come. See journal/background-work.md.
 const (
 	// The files are looked at after each writebackStep of WAL, and one is written once it has grown by leastGrowth.
