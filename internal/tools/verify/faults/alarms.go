@@ -59,9 +59,10 @@ func (j *Injector) findFalseAlarms() error {
 	return nil
 }
 
-// tellsOfOwnDamage leaves out the error of a copy, which quotes its source's.
+// tellsOfOwnDamage leaves out the errors of a copy and of a WAL receiver, which quote their source's.
 func tellsOfOwnDamage(line string) bool {
-	return strings.Contains(line, postgres.ErrDamaged.Error()) && !strings.Contains(line, "the source does not vouch")
+	quotes := strings.Contains(line, "the source does not vouch") || strings.Contains(line, "could not receive data from WAL stream")
+	return strings.Contains(line, postgres.ErrDamaged.Error()) && !quotes
 }
 
 // next reads a log to its end, and returns the first new line that tells of damage.

@@ -23,7 +23,8 @@ func slowDisk(sort suits, killsPrimary bool) injection {
 		if err := cmd.Run(); err != nil || !killsPrimary {
 			return err
 		}
-		return killOne(leadsShardZero)(ctx, j)
+		defer j.hold(ctx, 1000, 4000)
+		return j.kill(j.pick(leadsShardZero).Name)
 	}
 }
 

@@ -158,8 +158,12 @@ func (j *Injector) interruptSplit(ctx context.Context, s *underWay) error {
 func (j *Injector) abandonSplit(ctx context.Context, s *underWay) error {
 	s.Shard = j.Rand.IntN(s.child)
 	s.Recruit = func(int) error { return errors.New("no nodes") }
-	if _, err := splitting.Run(ctx, s.Options); err == nil {
+	_, failure := splitting.Run(ctx, s.Options)
+	if failure == nil {
 		return errors.New("a split without nodes has succeeded")
 	}
-	return splitting.Abandon(ctx, s.Options)
+	if err := splitting.Abandon(ctx, s.Options); err != nil {
+		return fmt.Errorf("%w, after %w", err, failure)
+	}
+	return nil
 }
