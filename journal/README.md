@@ -90,6 +90,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [contention-388c4e5](contention-388c4e5.md) | What did the first release do under contention and overload? |
 | | [gaps](gaps.md) | Which SQL outside the main job was slow, and which still is? |
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
+| | [full-size](full-size.md) | What bounds Pellbrook's run on separate machines? |
+| | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |

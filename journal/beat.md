@@ -61,7 +61,7 @@ I had expected the meta nodes to get cheaper, and they did not. Reads now ask th
 
 ## Pacing
 
-Up to four beats are under way, a quarter of a trip apart, and at least 0.5 ms. A gap between all beats applies only while the gateway or the last shard that answered is short of processors.
+Up to sixteen beats are under way ([at first four](full-size.md)), a sixteenth of a trip apart, and at least 0.5 ms. A gap between all beats applies only while the gateway or the last shard that answered is short of processors.
 
 | Gap when busy, saturated | µs a statement at 14,000/s | Meta nodes | Median checkout, ms |
 | --- | --- | --- | --- |

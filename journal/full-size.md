@@ -8,3 +8,67 @@ One machine cannot answer these. Its round trips take microseconds, its links ne
 2. Does the whole cluster carry 150,000/s for ten minutes, through its two kills? Only there do the hottest seller and the hottest event get their full rates.
 3. At the same load for each shard, are 280 shards as quick and as cheap as 64?
 4. Do the beat and the relayed acknowledgement keep every promise through real losses of power and one-way partitions?
+
+[Scale](../docs/scale.md) has the final figures. Everything here is one run of 20 to 30 s, and the machines' speed changed from minute to minute. So trust the counts, and not the differences in goodput.
+
+## A quarter of the cluster
+
+| 37,500/s offered, on d06a5b1b | Goodput | Refused | Median, single-shard | Cores stolen by the host, of 40 |
+| --- | --- | --- | --- | --- |
+| As built | 27,400 | 25% | 0.11 s | 8.5 |
+| Admission ignores delays on the way | 25,100 | 15% | 6.8 s | 7.1 |
+| No admission | 28,800 | | 7.4 s | 4.6 |
+| That, with sixteen beats under way and three threads for each gateway | 25,100 | | 11.7 s | 4.3 |
+
+**My wrong guess.** At 30,000/s admission had refused 3% while 11 cores idled, and I took it to mistake jitter for a queue. But nothing more was served without it. The idle cores were on other machines than the one that had lost up to half of its time.
+
+**Page images were most of the traffic.** With all the data loaded, nearly every write is the first to its page since the checkpoint. The machines sent 4.7 kB for each statement. With `wal_compression=lz4`, which the table's runs and all later ones have, it was 2.7. It is not the default, because a standby whose PostgreSQL was built without lz4 could not replay it.
+
+**Four beats were too few.** A beat took about 12 ms, so one left every 3 ms. Between the last two rows the mean wait for a proof fell from 12.7 to 4.7 ms, and that for ticks from 12.9 to 7.4, for 2,400 beats a second in place of 540. The threads changed too, so that is not the beats' own gain. Kept: under 2 ms a trip it changes nothing.
+
+## The whole cluster
+
+| 120,000/s offered, with `set_additive` | Goodput | Refused | Abandoned | Mean wait on links, single-shard |
+| --- | --- | --- | --- | --- |
+| 19 machines for gateways and shards alike | 114,000 | 4% | 0.01% | 21 ms |
+| The same, with `--admission-delay 500ms` | 109,700 | 0 | 16% | 27 ms |
+| 15 for the shards, and a small one for each gateway | 94,300 | 2% | 28% | 16 ms |
+| The same, with reads kept in their lanes; one machine lost 4.5 of its 8 cores | 104,100 | 7% | 11% | 18 ms |
+
+A gateway beside a hot shard slows all its transactions, on all shards: one had 51 ms of waits on links for each statement, where the others had 9 to 20. Hence the last layout. Whether it carries more than the first, these runs do not show.
+
+Three of the four began on cold backends, fell into arrears at once, and then refused too little. A longer `--admission-delay` made that worse.
+
+In the first two rows every other machine ran with a [switch](variants/full-size-switches.patch):
+
+| Switch | Seen | Verdict |
+| --- | --- | --- |
+| Primaries not kept on few processors | Waits on backends were no shorter. | Not kept |
+| Epochs always of 10 ms | 12,300 epochs a second in place of 17,400, and no less processor time | Not kept |
+| Gateways with three threads, and no reserved processor | Waits on links of 9 to 15 ms against 12 to 20, leaving out the one above, for the same processor time. These machines do their network work on the last processor, which is the first to be reserved. | Promising, but it was not timed on one machine, where reserving had won. A gateway on a machine of its own reserves none. |
+
+## Reads fell out of their lanes
+
+In the third row three machines took 100 ms for a backend's answer, where most took 10. Their counts told why:
+
+| Each second | Reads in lanes | Imported snapshots |
+| --- | --- | --- |
+| A healthy machine | 2,850 | 380 |
+| Two of the slow ones | 880, 840 | 2,000, 2,090 |
+| The same two, with the change | 2,470, 2,700 | 610, 600 |
+
+A statement left its [lane](lanes.md) after one slow batch, and came back only after a run of under 1 ms. Both were by the clock. So a machine that was once short of processors ran every read on a backend of its own, which kept it short. Now the backend's processor time counts while the node is strained. The two machines were still the slowest but one afterwards, so this was an amplifier and not the cause.
+
+## What bounds it
+
+In the ten-minute run, of 160 cores:
+
+| Backends | Shard nodes | Gateways | Replication | Meta nodes | Tunnels, the machines' agents and kernel threads | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | 21 | 9 | 5 | 0.5 | 39 | 10 | 51 |
+
+Processes that ended during the run are missing from the first columns.
+
+**The slowest machine bounds it, while a third of the cores idle.** Keys are spread evenly, and so are primaries, whatever a machine's speed. Mean waits for a backend's answer were 3 to 13 ms on thirteen machines, 26 ms on one with slow processors, and 31 ms on one that lost 3.3 cores to its host. Primaries left that one six times for a quicker member, and ten moves then evened the spread again.
+
+So the next step is for placement to weigh machines by the processor time that they have to spare, and not to count primaries. The next is the count of packets: 16 TCP segments for each statement, the tunnels' own included. A link carries about 200 requests a second here, so hardly any share a write.

@@ -27,3 +27,5 @@ An autocommit read has no snapshot to compare with. It goes native if nothing on
 PostgreSQL buffers a batch's replies until its end, so the node cannot tell which read is slow. Lanes therefore handle only success. A statement joins one after it has run alone in under 1 ms. If a batch fails, returns much, or takes 50 ms, its reads are cancelled and each runs again alone, which is safe because they write nothing.
 
 Judging statements by average time looked natural, but on a saturated machine every read looks slow, and demoting them costs more CPU still. So one fast batch in 64 keeps a statement in the lanes.
+
+That was not enough: one batch that waited 50 ms for a processor still threw a statement out, and on such a machine it never again ran alone in 1 ms. So while processors are short, the limits count the backend's processor time, for up to 250 ms by the clock. See [full-size](full-size.md#reads-fell-out-of-their-lanes).

@@ -105,7 +105,7 @@
 // If no branch reported HasXid or Drew and nothing is to be recorded, closing them all will do.
 //
 // A participant whose stream ends without a Decision, or that waits long, asks the home with
-// Resolve. So the gateway only carries messages: losing it strands nothing. It may send an aborting
+// Resolve, through the gateway while that answers. So the gateway only carries messages: losing it strands nothing. It may send an aborting
 // Decision only if it has not sent Commit or knows that the commit failed. If the home's answer is
 // lost, it asks with Resolve and Force before it tells the client anything.
 //

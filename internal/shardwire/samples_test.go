@@ -11,7 +11,7 @@ import (
 // messages has every type that this package sends: those on streams, and then those of calls, which go as JSON.
 var messages = []any{
 	Request{}, Done{}, Credit(0), Decision{}, Probe{},
-	Pins{}, Resolve{}, Resolution{}, Lookup{}, Findings{}, Activity{},
+	Pins{}, Resolve{}, PassOn{}, Resolution{}, Lookup{}, Findings{}, Activity{},
 }
 
 // highest has the types whose larger values cannot be sent.

@@ -8,6 +8,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [wait-for-all-commits](wait-for-all-commits.patch), [wait-for-own-keys-only](wait-for-own-keys-only.patch), [marks-on-own-connection](marks-on-own-connection.patch) | da2364b | [snapshots](../snapshots.md) |
 | [guard-stays-on-the-backends-core](guard-stays-on-the-backends-core.patch) | b84a89f | [page-guard](../page-guard.md) |
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
+| [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
 | [no-outcome-rows](no-outcome-rows.patch) | e21a1ec | [commit](../commit.md) |
 | [prepare-with-statements](prepare-with-statements.patch) | 949a3d8 | [commit](../commit.md) |
 | [link-writes-each-frame](link-writes-each-frame.patch), [normal-scheduling](normal-scheduling.patch), [standard-sockets](standard-sockets.patch) | da2364b | [wake-ups](../wake-ups.md) |
