@@ -72,3 +72,11 @@ Processes that ended during the run are missing from the first columns.
 **The slowest machine bounds it, while a third of the cores idle.** Keys are spread evenly, and so are primaries, whatever a machine's speed. Mean waits for a backend's answer were 3 to 13 ms on thirteen machines, 26 ms on one with slow processors, and 31 ms on one that lost 3.3 cores to its host. Primaries left that one six times for a quicker member, and ten moves then evened the spread again.
 
 So the next step is for placement to weigh machines by the processor time that they have to spare, and not to count primaries. The next is the count of packets: 16 TCP segments for each statement, the tunnels' own included. A link carries about 200 requests a second here, so hardly any share a write.
+
+## 280 shards
+
+The earlier eightfold p99 is now 2.2 to 2.4 times that of 64 shards, or 2.8 to 4.1 in a run with kills. Those were other machines, so I claim no gain.
+
+The mean multi-shard transaction waited 33 ms for links against 17, 17 for durability against 8, and 6 for proofs against 1.4. Its waits for rows, admission and the gateway stayed under 1 ms. One meta node also lost 1.7 of its 4 cores. So my reading is slow machines, but a run on even ones would have to show it.
+
+The load left about 100 idle backends on each of the 280 shards, and 50 on each of the 64. The benchmark copies with two sessions for each gateway, which may be why. I did not check.
