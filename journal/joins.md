@@ -51,6 +51,7 @@ The 22 queries of TPC-H, adapted, on generated data of the sizes of scale 1, all
 
 - Narrowing a subquery by the tables around it made a subquery of partners, which was then narrowed by the first table, without end. Such subqueries are now marked.
 - The executor first looked for an input by its exact spelling. The printer sometimes adds parentheses, so it goes by tokens.
+- An outer `FOR UPDATE` reaches into subqueries, and fails on one that unnests in its select list. The file is now read in a `WITH` query.
 - Repartitioning a subquery's result was priced like repartitioning its table. The tie made a window's 2 million rows move twice.
 
 ## What is left

@@ -66,6 +66,7 @@ var marketStatements = []string{
 	"SELECT g.n, l.seat FROM (SELECT listing, count(*) AS n FROM sales GROUP BY 1) g LEFT JOIN listings l ON l.id = g.listing",
 	"SELECT b.id, x.id FROM buyers b JOIN (SELECT s.listing, l.id FROM sales s LEFT JOIN listings l ON l.id = s.listing AND price < 5) x ON x.listing = b.id",
 	"SELECT d, count(id) FROM generate_series(timestamp '2024-03-01', '2024-03-07', '1 day') d LEFT JOIN sales ON at >= d AND d + '1 day' > at GROUP BY d",
+	"SELECT s.id FROM sales s JOIN listings l ON l.id = s.listing FOR UPDATE",
 	"SELECT * FROM sold WHERE id = 5",
 	"SELECT seat, count(*) FROM sold WHERE paid > 5 GROUP BY 1",
 	"SELECT to_jsonb(sold) FROM sold",

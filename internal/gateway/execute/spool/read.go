@@ -39,8 +39,10 @@ func (f *File) Query(params []int, rescanned bool) string {
 		columns[i] = fmt.Sprintf(readColumn, directory(i), f.spool.elements[i])
 	}
 	sql := fmt.Sprintf(readBlocks, strings.Join(columns, ", "), directory(0))
+	how := "NOT MATERIALIZED"
 	if rescanned {
-		return "WITH sluice_kept AS MATERIALIZED (" + sql + ") SELECT * FROM sluice_kept"
+		how = "MATERIALIZED"
 	}
-	return sql
+	// An outer FOR UPDATE would reach into a subquery, and fail there.
+	return "WITH sluice_file AS " + how + " (" + sql + ") SELECT * FROM sluice_file"
 }
