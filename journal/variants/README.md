@@ -5,6 +5,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | Patch | Applies to | Figures in |
 | --- | --- | --- |
 | [reads-always-import](reads-always-import.patch), [reads-unbatched](reads-unbatched.patch) | da2364b | [lanes](../lanes.md) |
+| [hot-seller](hot-seller.patch), a load and no design | 0371d70b | [additive](../additive.md), [backlogs](../backlogs.md) |
 | [wait-for-all-commits](wait-for-all-commits.patch), [wait-for-own-keys-only](wait-for-own-keys-only.patch), [marks-on-own-connection](marks-on-own-connection.patch) | da2364b | [snapshots](../snapshots.md) |
 | [guard-stays-on-the-backends-core](guard-stays-on-the-backends-core.patch) | b84a89f | [page-guard](../page-guard.md) |
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
