@@ -80,3 +80,7 @@ The earlier eightfold p99 is now 2.2 to 2.4 times that of 64 shards, or 2.8 to 4
 The mean multi-shard transaction waited 33 ms for links against 17, 17 for durability against 8, and 6 for proofs against 1.4. Its waits for rows, admission and the gateway stayed under 1 ms. One meta node also lost 1.7 of its 4 cores. So my reading is slow machines, but a run on even ones would have to show it.
 
 The load left about 100 idle backends on each of the 280 shards, and 50 on each of the 64. The benchmark copies with two sessions for each gateway, which may be why. I did not check.
+
+## Losses of power
+
+The run in [scale](../docs/scale.md#losses-of-power) was the second. In the first, my script could not restart the nodes, because the cut had emptied its own files of process ids. So one machine after another stayed down, all four for about four minutes. 23 lookups were reported broken. The three that the report prints had found no gateway to connect to, and I did not read the others. Once the nodes were started, every other check held, and none of 8,860 commits was lost.
