@@ -62,6 +62,24 @@ The number of the last call that stands is kept in a setting, so it rolls back w
 
 Without cues, an `AFTER` trigger on one shard could call while another shard had not written yet. Now all parts start together, which gives them one snapshot, and stop at their first trigger. `calls.Order` lets them on by the order of the rows. Only tables whose triggers call have the hidden triggers.
 
+## Figures
+
+Four unreplicated shards and two `pgbench` clients shared three cores of a machine whose load average was over 200. So only ratios count. Each run had 400 transactions. The time is the CPU of gateways, shard nodes and backends.
+
+| Transaction | Microseconds, in two runs |
+| --- | --- |
+| `INSERT` whose trigger inserts under its row's key | 1,225 and 1,300 |
+| Two inserts under different keys, sent by the client | 2,475 and 3,150 |
+| `INSERT` whose trigger inserts under another key, by a call | 4,900 and 4,375 |
+
+Bulk writes are the weak point. The marketplace's load of 2,000 users makes 20,000 calls, of which 12,000 ask every shard. It took nine minutes there, and about 290 s of CPU. Loading first and distributing afterwards took 81 s, with all test steps. Nothing has been profiled yet. Three things are known to be wasteful: a waiting backend plans each statement anew, shards take turns even when their calls only read, and no calls are batched.
+
+## What the first runs found
+
+- The error of a call was raised where the backend waited, which could be inside one of its own savepoints. That caught it, in place of the user's handler. It is now raised once those have ended.
+- Describing `SELECT ... FOR UPDATE` under `WHERE false` still fails in a read-only transaction, so the clause is dropped.
+- A flag on each step of a plan was to say that it may call. It proved simpler to let every part of such a statement call, if it may run code.
+
 ## Keys
 
 A call may look a row up by a global key whose entry is only noted so far. So the notes are taken first, if the call can meet them. Checking foreign keys then too would fail an `INSERT` whose first row refers to its last, so those notes are shelved until all rows are written.
