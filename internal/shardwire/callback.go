@@ -16,7 +16,7 @@ type Nesting struct {
 	// MayCall lets its code call. It must be the last statement of a Request that says Keep and has Times.
 	// Its rows then end with a Callback, and unless that says Ended its backend waits for a statement with a Reply.
 	MayCall bool
-	// Cued has the first triggers of its rows wait in the same way.
+	// Cued has its first function that may call, and the first triggers of its rows, wait in the same way.
 	Cued bool
 	// Copies marks COPY FROM STDIN in place of CopiesIn. Input is then all its data.
 	Copies bool
@@ -66,11 +66,12 @@ func (d *decoder) nesting(texts link.Heard) *Nesting {
 
 func (n *Nesting) bits() [4]*bool { return [...]*bool{&n.MayCall, &n.Cued, &n.Copies, &n.Foreign} }
 
-// Cue names the triggers that wait for their turn.
+// Cue names the code that waits for its turn: a function that may call, or triggers.
 type Cue string
 
 // The cues, in the order in which a statement comes to them.
 const (
+	CueStart  Cue = "START"
 	CueBefore Cue = "BEFORE"
 	CueAfter  Cue = "AFTER"
 )

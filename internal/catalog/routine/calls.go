@@ -65,9 +65,14 @@ func (l *Layout) Without(sites []int, further string) *Code {
 // With returns the code with its calls. Each line keeps its number.
 func (l *Layout) With(how Calling) *Code {
 	var edits []edit
+	first := "IF sluice.await_turn() THEN END IF; "
 	if how.OnCopies {
-		const skip = "BEGIN IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; "
-		edits = append(edits, edit{l.whole.start, l.whole.start, skip}, edit{l.whole.end, l.whole.end, "; END"})
+		first = "IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; " + first
+	}
+	if l.code.language == "sql" {
+		edits = append(edits, edit{0, 0, "SELECT sluice.await_turn(); "})
+	} else {
+		edits = append(edits, edit{l.whole.start, l.whole.start, "BEGIN " + first}, edit{l.whole.end, l.whole.end, "; END"})
 	}
 	for _, b := range l.blocks {
 		edits = append(edits, edit{b.at, b.at, fmt.Sprintf(" IF sluice.enter_block(%d) THEN END IF; ", b.depth)})

@@ -18,13 +18,14 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   4     the depth of triggers at its start
 --   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
 --   7     1 once it has come to its AFTER triggers
+--   8     1 while it must wait for its turn before it enters a function that may call
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
 CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RETURN set_config('session_preload_libraries', state::text, true);
 
 CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
-  RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0]);
+  RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer]);
 
 CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -225,10 +226,19 @@ CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGU
 DECLARE
   reply CONSTANT jsonb := pg_sluice.serve('call', report);
   unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
-    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:]);
+    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint);
 BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
 END $$;
+
+CREATE FUNCTION pg_sluice.await_turn() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN (pg_sluice.state())[8] = 1 THEN pg_sluice.await(pg_sluice.state(), '{"Cue": "START"}') IS NULL END;
+END $$;
+
+-- Begins each function that may call. Were it to stop only at its first call, the calls of the statement's other shards would
+-- come between its reads and its writes, and those that ran on this backend would be rolled back with its blocks.
+CREATE FUNCTION sluice.await_turn() RETURNS boolean LANGUAGE sql RETURN pg_sluice.await_turn();
 
 CREATE FUNCTION pg_sluice.call(role name, statement text, want text, steady boolean, arguments json, settings text[]) RETURNS text LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -299,6 +309,15 @@ BEGIN
   RETURN sluice.own_shard() <> 0 AND EXISTS (SELECT FROM pg_seclabel WHERE (objoid, classoid, provider, label) = (target, 'pg_class'::regclass, 'sluice', 'reference'));
 END $$;
 
+-- Whether a user's function is running within the present statement. No other shard may have a turn then.
+CREATE FUNCTION pg_sluice.is_amid_code() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  RETURN split_part(stack, chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
+END $$;
+
 -- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
 CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -307,7 +326,7 @@ DECLARE
   reply jsonb;
   unused text;
 BEGIN
-  IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5) THEN
+  IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5) AND NOT pg_sluice.is_amid_code() THEN
     state[7] := passes - 5;
     IF state[passes] = 0 THEN
       reply := pg_sluice.await(state, json_build_object('Cue', tg_when));

@@ -42,6 +42,9 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part = slices.IndexFunc(stops, calling); part >= 0 {
 		return part, 0
 	}
+	if part = slices.IndexFunc(stops, func(c *shardwire.Callback) bool { return c.Cue == shardwire.CueStart }); part >= 0 {
+		return part, 0
+	}
 	if part, passes = o.cue(stops, shardwire.CueBefore); part >= 0 {
 		return part, passes
 	}

@@ -49,7 +49,7 @@ func renest(s *shardwire.Statement) *shardwire.Nesting {
 }
 
 // calling runs a batch whose code may call back, to its end. All parts start together, so that they share a snapshot. Each
-// stops at its first call or cue, and from then on one runs at a time. So no shard is busy while a call is served.
+// stops at a cue, outside all code, and from then on one runs at a time. So no shard is busy while a call is served.
 type calling struct {
 	callingTxn
 	batch txn.Batch
@@ -101,7 +101,7 @@ func (c *calling) runParts() error {
 	}
 	c.parts, c.stops = slices.Clone(c.batch.Statements[c.from:][:len(shards)]), make([]*shardwire.Callback, len(shards))
 	for i := range c.parts {
-		if s := &c.parts[i].Statement; s.MayCall() && len(shards) > 1 && c.run.writesRows() {
+		if s := &c.parts[i].Statement; s.MayCall() && len(shards) > 1 {
 			renest(s).Cued = true
 		}
 	}

@@ -157,3 +157,4 @@ refused: ALTER TABLE journal ADD CHECK (total() > 0)
 refused: SELECT sluice.call('SELECT 1', 'rows', false, sluice.pack(ROW()), '{}')
 refused: SELECT sluice.attend()
 TABLE account
+DROP SCHEMA calling_functions CASCADE

@@ -121,3 +121,4 @@ DO $$ BEGIN UPDATE nomad SET k = k + 1; UPDATE nomad SET k = 1 WHERE k = 105; EN
 refused: UPDATE nomad SET k = k + 1, name = 'counts'
 TABLE nomad
 SELECT what FROM trail WHERE what LIKE 'moved%'
+DROP SCHEMA calling_triggers CASCADE
