@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -44,6 +46,24 @@ func (a *Answer) limit() int {
 		return 1
 	}
 	return 0
+}
+
+// LosesCollation reports whether the code may get text that has another collation than the default, which no constant would keep.
+func (a *Answer) LosesCollation(cat *catalog.Catalog, sql string, tables []uint32) bool {
+	isText := func(c plan.Column) bool {
+		return slices.Contains([]uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.TextArrayOID, pgtype.VarcharArrayOID}, c.Type)
+	}
+	if !a.Wants() || !slices.ContainsFunc(a.Columns, isText) {
+		return false
+	}
+	sql = strings.ToLower(sql)
+	mayShow := func(c catalog.Column) bool {
+		return c.Collation != "" && (strings.Contains(sql, strings.ToLower(c.Name)) || slices.ContainsFunc(a.Columns, func(shown plan.Column) bool { return shown.Name == c.Name }))
+	}
+	return strings.Contains(sql, "collate ") || slices.ContainsFunc(tables, func(oid uint32) bool {
+		r := cat.RelationByOID(oid)
+		return r != nil && slices.ContainsFunc(r.Columns, mayShow)
+	})
 }
 
 // Add keeps a copy of a row that is wanted.

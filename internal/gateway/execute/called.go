@@ -120,6 +120,9 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err := env.checkSpelling(&answer); err != nil {
 		return "", err
 	}
+	if answer.LosesCollation(env.Catalog, call.SQL, q.Reached) {
+		return "", sqlerr.Unsupported("Select other columns, or send the query from the client.", "stored code cannot get text with a collation of its own from other shards")
+	}
 	if c.written = c.written.With(q.Access.Writes); q.Calls && q.Stores {
 		c.written = shardwire.AllTables
 	}

@@ -19,4 +19,9 @@ CREATE CONSTRAINT TRIGGER pass_on AFTER INSERT ON cause INITIALLY DEFERRED FOR E
 INSERT INTO cause SELECT k FROM t
 SELECT sum(v) FROM t
 SELECT source, count(*) FROM log GROUP BY 1
+
+-- A constant would not keep its column's collation.
+ALTER TABLE t ADD name text COLLATE "POSIX"
+refused: DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; END $$
+DO $$ DECLARE r record; BEGIN SELECT k::text INTO r FROM t; PERFORM name FROM t; END $$
 DROP SCHEMA calling_turns CASCADE
