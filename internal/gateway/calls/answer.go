@@ -26,6 +26,8 @@ type Answer struct {
 	// values has those of each column, for the rows that are kept.
 	values [][][]byte
 	kept   int
+	// declared has the types, as SQL, of the columns that have a modifier.
+	declared map[int]string
 }
 
 // Wants reports whether the code would look at another row.
@@ -92,6 +94,9 @@ func (a *Answer) SQL(cat *catalog.Catalog, count int64) (string, error) {
 		cast, err := castTo(cat, c.Type)
 		if err != nil {
 			return "", err
+		}
+		if name, found := a.declared[i]; found {
+			cast = "::" + name
 		}
 		value := "NULL"
 		if a.kept > 1 {

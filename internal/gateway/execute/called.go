@@ -123,6 +123,7 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if answer.LosesCollation(env.Catalog, call.SQL, q.Reached) {
 		return "", sqlerr.Unsupported("Select other columns, or send the query from the client.", "stored code cannot get text with a collation of its own from other shards")
 	}
+	answer.KeepModifiers(env.Catalog, call.SQL, q.Relations)
 	if c.written = c.written.With(q.Access.Writes); q.Calls && q.Stores {
 		c.written = shardwire.AllTables
 	}

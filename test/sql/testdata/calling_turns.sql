@@ -20,6 +20,16 @@ INSERT INTO cause SELECT k FROM t
 SELECT sum(v) FROM t
 SELECT source, count(*) FROM log GROUP BY 1
 
+-- Columns keep their lengths and precisions.
+CREATE TABLE priced (k int, name varchar(10), price numeric(6, 2))
+sluice: SELECT create_distributed_table('priced', 'k')
+INSERT INTO priced SELECT g, g, g * 10 FROM generate_series(1, 6) g
+CREATE FUNCTION thirds() RETURNS SETOF priced LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+  RETURN QUERY SELECT * FROM priced;
+  FOR r IN SELECT k, name, p.price AS cost FROM priced p LOOP r.cost := r.cost / 3; r.k := r.cost * 3000; RETURN NEXT r; END LOOP;
+  FOR r IN SELECT price / 3 AS price FROM priced LOOP RETURN NEXT (r.price * 3000, '', 0)::priced; END LOOP; END $$
+SELECT * FROM thirds()
+
 -- A constant would not keep its column's collation.
 ALTER TABLE t ADD name text COLLATE "POSIX"
 refused: DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; END $$
