@@ -20,6 +20,12 @@ INSERT INTO cause SELECT k FROM t
 SELECT sum(v) FROM t
 SELECT source, count(*) FROM log GROUP BY 1
 
+-- A variable is not taken for a column of a source whose columns are unknown.
+DO $$ DECLARE origin int := 77; BEGIN
+  INSERT INTO log SELECT g, origin FROM generate_series(1, 6) g;
+  INSERT INTO log WITH RECURSIVE r AS (SELECT 1 AS n UNION SELECT n + 40 FROM r WHERE n < origin) SELECT n, origin FROM r; END $$
+SELECT k FROM log WHERE source = 77
+
 -- Columns keep their lengths and precisions.
 CREATE TABLE priced (k int, name varchar(10), price numeric(6, 2))
 sluice: SELECT create_distributed_table('priced', 'k')

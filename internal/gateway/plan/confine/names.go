@@ -39,6 +39,8 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 			switch {
 			case isLabel:
 				return routine.Label
+			case len(parts) == 1 && isGuessed(bound.Columns[name.GetColumnRef()], parts[0]):
+				return routine.MaybeColumn
 			case bound.Columns[name.GetColumnRef()] != nil:
 				return routine.Column
 			case len(parts) > 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return s.Name == parts[0] && (s.Open || tree.IsStar(name)) }):
@@ -49,6 +51,11 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 			return routine.NoColumn
 		}
 	}
+}
+
+// isGuessed reports whether a name was taken for a column only because its source may have any.
+func isGuessed(c *scope.Column, name string) bool {
+	return c != nil && c.Source.Open && c.Source.Name != name && !slices.ContainsFunc(c.Source.Fields, func(f scope.Field) bool { return f.Column == c })
 }
 
 // hidesColumns reports whether a source is a table or a user's function whose columns are not known.
