@@ -23,6 +23,17 @@ The price is that a change is written twice more and deleted twice, and that all
 - **`FOR ALL TABLES` covers Sluice's own tables** as far as PostgreSQL knows, and it refuses to delete from a published table without an identity. They all have `REPLICA IDENTITY FULL` now, which costs nothing below `wal_level = logical`.
 - **`REPLICATION` is kept out of `pg_authid`.** There it would let a function make a physical slot on one shard.
 
+## Measured
+
+The ticket sale at 13,000 statements a second, on ten quiet cores with 8 shards of 3, at scale 0.03. Each of three runs had 40 s without a publication, and then 20 s with all tables published and `pg_recvlogical` reading.
+
+| | Without | With |
+|---|---|---|
+| Processor time a statement, µs | 557, 546, 548 | 630, 666, 663 |
+| Multi-shard p99, ms | 49, 39, 48 | 113, 158, 147 |
+
+The aim was a tenth more, and is missed. All of the rise is on the shards. It has not been profiled. The suspects are the statement that tells the backend the transaction's id, which these writes did not need before, the capture's six `SET` clauses, and the purge. One sample in each run had the slot 280 to 450 kB behind, which is about a second, with a consumer that confirmed once a second.
+
 ## Known costs
 
 The feed's own commits on shard 0 look like any commit to a statement that proves nothing about its tables. Such a transaction can get a needless 40001 at `SERIALIZABLE` while a consumer is connected. Layouts are never deleted: each change of a published table's schema leaves about a kilobyte.

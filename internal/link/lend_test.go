@@ -24,6 +24,8 @@ func (collector) Closed(error)                     {}
 
 // Gathered rows go to every shard, and must not be copied for each.
 func TestALargePartIsSentFromWhereItLies(t *testing.T) {
+	// All of it must pass within the SilenceLimit, under the race detector too.
+	large := lender(bytes.Repeat([]byte("0123456"), 1<<18))
 	near, far := net.Pipe()
 	sender := start(near, nil, Version)
 	defer sender.Close()
@@ -32,7 +34,6 @@ func TestALargePartIsSentFromWhereItLies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	large := lender(bytes.Repeat([]byte("0123456"), 2<<20))
 	messages := []lender{large, lender("small"), large[1:], large[2:]}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -44,8 +45,13 @@ func TestALargePartIsSentFromWhereItLies(t *testing.T) {
 	}
 	defer start(far, &Mux{streams: [256]func(*Stream) Handler{16: func(*Stream) Handler { return heard }}}, Version).Close()
 	for i, m := range messages {
-		if got := <-heard; !bytes.Equal(got, append(append([]byte{1}, m...), '.')) {
-			t.Errorf("message %d came as %d other bytes", i, len(got))
+		select {
+		case got := <-heard:
+			if !bytes.Equal(got, append(append([]byte{1}, m...), '.')) {
+				t.Errorf("message %d came as %d other bytes", i, len(got))
+			}
+		case <-sender.Done():
+			t.Fatal("the link broke")
 		}
 	}
 }

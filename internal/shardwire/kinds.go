@@ -82,6 +82,8 @@ const (
 	Probes
 	// Settles may run the checks that earlier statements have deferred, and so wait for the keys that those stored.
 	Settles
+	// Nests may take keys in a subtransaction of its own, even if it has NoCode.
+	Nests
 )
 
 // Has reports whether w has any of those ways.
@@ -95,7 +97,7 @@ const (
 	AnyCode Code = iota
 	// Folds may also leave in a plan a result that can change, so that no plan may be used again.
 	Folds
-	// NoCode runs none at all, and begins no subtransaction.
+	// NoCode runs none at all.
 	NoCode
 )
 

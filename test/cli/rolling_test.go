@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os/exec"
@@ -25,8 +26,12 @@ func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3})
+	testcluster.Lengthen(t, func(factor int) error { return restartDuringSale(t, c, time.Duration(factor)*90*time.Second) })
+}
+
+func restartDuringSale(t *testing.T, c *testcluster.Cluster, length time.Duration) (missing error) {
 	sale := exec.CommandContext(t.Context(), c.Program, "bench", "pellbrook", "--dir="+c.Dir, "--scale=0.001",
-		"--sessions=100", "--rate=2000", "--duration=90s", "--export-rate=20000", "--audit-every=5s")
+		"--sessions=100", "--rate=2000", "--duration="+length.String(), "--export-rate=20000", "--audit-every=5s")
 	ended := startSale(t, sale)
 
 	timeSwitches(t, c)
@@ -41,12 +46,13 @@ func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 	}
 
 	if len(ended) > 0 {
-		t.Error("the sale ended before the restarts did")
+		missing = errors.New("the sale ended before the restarts did")
 	}
 	report := <-ended
 	if t.Log(report); !sale.ProcessState.Success() {
 		t.Error("the sale failed")
 	}
+	return missing
 }
 
 // startSale returns once the sale shows progress. The channel gets the rest of its output when it has exited.

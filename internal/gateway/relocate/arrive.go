@@ -36,7 +36,7 @@ func (c Carrier) arrival(shard int, rows []row) (parts []txn.Statement, err erro
 	}
 	store := part(shard, catalog.Privileged("store_evicted", string(asJSON(names))))
 	store.Access.Keys, store.Access.Writes, store.Access.Seizes, store.Access.Refers = keys, writes, writes, refers
-	store.Access.Code = shardwire.AnyCode // it writes in a subtransaction, which the lock rule must look for
+	store.Access.Waits = shardwire.Nests
 	return append(parts, store), nil
 }
 

@@ -42,7 +42,7 @@ func (c *Core) examine(b *Branch) bool {
 		return false
 	}
 	runsCode := func(s shardwire.Statement) bool {
-		return s.Changes() && (!s.Access.NoCode() || s.Access.Waits.Has(shardwire.Settles))
+		return s.Changes() && (!s.Access.NoCode() || s.Access.Waits.Has(shardwire.Settles|shardwire.Nests))
 	}
 	b.Examination = &Examination{View: view, Since: b.logged, Xid: b.txn.work.Xid, Nests: slices.ContainsFunc(b.Job.Statements, runsCode)}
 	c.Counts.Examinations++

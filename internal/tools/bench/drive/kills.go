@@ -76,8 +76,8 @@ func (w *watch) run() error {
 			}
 		case w.primaryAt > 0 && at > w.primaryAt:
 			victim, ok := w.env.Local.Status(w.ctx).Primary(w.env.Layout.Shards - 1)
-			if !ok {
-				return errors.New("the last shard has no primary")
+			if !ok { // a busy one may not have answered in time
+				continue
 			}
 			w.primaryAt, w.killed, w.endOutage = 0, time.Now(), w.env.Outage()
 			if err := w.kill(victim.Name); err != nil {
@@ -89,6 +89,9 @@ func (w *watch) run() error {
 		if w.CountPrepared {
 			w.countPrepared()
 		}
+	}
+	if w.primaryAt > 0 && time.Since(w.env.Start) > w.primaryAt {
+		return errors.New("the last shard had no primary to kill")
 	}
 	if !w.killed.IsZero() && w.served.IsZero() {
 		w.env.Miss("no new primary served before the run ended")
