@@ -108,3 +108,15 @@ So that rate held once in three. In the second run `link` was the longest wait o
 - A gateway's thread would be 90% busy at 18,750 a second. Its profile is still flat, as are the node's and the backends'.
 - Longer epochs save 12 µs a statement, for 3 ms of the median. That may pay at a higher rate.
 - By Go's trace, a primary collects every 10 s, for 10 to 14 ms of its core. A gateway at 4,000 statements a second collected once in 40 s, for 44 ms.
+
+## Beside 55ffa9f
+
+Commit 3765e6a0 and 55ffa9f took turns on ten quiet cores, with 8 shards of 3 at scale 0.03, one export and no fault. Each run had a closed loop of 400 sessions for 8 s, and then 13,000 statements a second for 40 s.
+
+| | 55ffa9f | 3765e6a0 |
+|---|---|---|
+| Multi-shard p99 at that rate, ms | 65, 64, 74 | 49, 39, 48 |
+| Processor time a statement, µs | 605, 584, 604 | 557, 546, 548 |
+| Closed loop, statements a second | 24,100, 23,200, 22,600 | 21,200, 22,500, 26,800 |
+
+Runs of 40 s that barely hold are no ground for claiming that rate.

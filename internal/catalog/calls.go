@@ -189,6 +189,9 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 		if far.Sets != nil || far.SetsConstraints {
 			u.unfit = "may change a setting in a statement that uses other shards"
 		}
+		if f.layout().Sites[i].Opens && site.Dynamic == "" && (far.Stores || far.WritesRows(far.Footprint)) {
+			u.unfit = "opens a cursor that writes, and uses other shards"
+		}
 		for _, g := range c.calledBy(site) {
 			if g.Reach == Unknown {
 				u.unfit = "calls " + g.Name + ", which " + g.why

@@ -136,8 +136,7 @@ func (s *scene) switchTo(n health.Node) error {
 	defer dialer.Close()
 	err := shard.Switch(s.t.Context(), dialer, n.Addr)
 	// A primary waits only briefly for its successor, which a busy machine may not run in time. The command then says so.
-	if err != nil && strings.Contains(err.Error(), "became the primary instead") {
-		s.must(cluster.AwaitHealthy(s.t.Context()))
+	if err != nil && strings.Contains(err.Error(), "became the primary instead") && cluster.AwaitHealthy(s.t.Context()) == nil {
 		err = shard.Switch(s.t.Context(), dialer, n.Addr)
 	}
 	return err

@@ -133,6 +133,8 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 	statement, values := strings.ReplaceAll(sqltext.Literal(bound.sql), "\n", `\n`), strings.Join(bound.variables, ", ")
 	if s.dynamic {
 		statement, values = "("+s.sql+")::pg_catalog.text", s.using
+	} else if values != "" { // the dead branch has their collation
+		statement = fmt.Sprintf("sluice.uncollated(%s, pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat(%s) END))", statement, values)
 	}
 	var settings []string
 	for _, name := range append([]string{"search_path"}, how.Settings...) {

@@ -10,6 +10,8 @@ import (
 type Site struct {
 	// Code is what the site holds by itself.
 	Code *Code
+	// Opens says that it is the query of a cursor, whose rows may never be fetched.
+	Opens bool
 
 	kind siteKind
 	want Want
@@ -254,7 +256,7 @@ func (r siteReader) forLoop(i int) int {
 }
 
 func (r siteReader) query(i, end int) {
-	s := Site{kind: querySite, want: WantRows, sql: r.text(i, end)}
+	s := Site{kind: querySite, want: WantRows, sql: r.text(i, end), Opens: r.is(i-1, "for")}
 	if r.is(i, "execute") {
 		using := min(r.find(i, "using"), end)
 		s.dynamic, s.sql, s.using = true, r.text(i+1, using), r.text(using+1, end)

@@ -391,3 +391,13 @@ CREATE FUNCTION sluice.function_definition(routine oid) RETURNS text LANGUAGE sq
   RETURN (SELECT coalesce((SELECT replace(definition, prosrc, sluice.own_text(prosrc)) FROM pg_proc WHERE oid = routine), definition) COLLATE "default"
     FROM sluice.backend_functiondef(routine) definition);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_get_functiondef(oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN sluice.function_definition($1);
+
+-- A call's variables travel without their collations. "C" is that of the type name, and orders as the default does.
+CREATE FUNCTION sluice.uncollated(statement text, their_collation text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF their_collation OPERATOR(pg_catalog.=) ANY (ARRAY['"default"', '"C"', 'pg_catalog."default"', 'pg_catalog."C"']) THEN
+    RETURN statement;
+  END IF;
+  RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a statement that uses other shards cannot have a variable with a collation',
+    HINT = 'Copy it to a variable that is declared with COLLATE "default", and write COLLATE in the statement.';
+END $$;

@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -60,6 +63,17 @@ func (p *Plan) Calls() bool {
 // leavesChecks reports whether the gateway may have anything to check when the statement ends, or before the commit.
 func (a *analysis) leavesChecks() bool {
 	return a.reach.Calls || a.reach.Defers || a.catalog.ChangesGlobalKeys(a.reach.footprint)
+}
+
+// readsWhatItsCallsWrite reports whether a later step could see the writes of a function in WITH, which PostgreSQL's snapshot hides.
+func (a *analysis) readsWhatItsCallsWrite() bool {
+	return a.reach.Calls && tree.Any(a.node, func(n *pg.Node) bool {
+		if n.GetCommonTableExpr() == nil {
+			return false
+		}
+		used := a.traits(n).footprint
+		return slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && used[t.Relation.OID]&catalog.CallWrites != 0 })
+	})
 }
 
 // firingTriggers returns SET CONSTRAINTS as a statement that may fire any deferrable trigger, or nil if there is none.

@@ -128,6 +128,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.readsWhatItsCallsWrite() {
+		return nil, sqlerr.Unsupported("Call the function in a statement of its own.", "a function in WITH writes, across shards, a table that its statement reads")
+	}
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Stores: a.reach.Stores, Notifies: a.reach.Notifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, s.storesLiterals)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
