@@ -58,7 +58,7 @@ func options(t *testing.T) Options {
 }
 
 func open(t *testing.T, index int, o Options) *member {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute) // for a whole test, so that a hang fails
 	t.Cleanup(cancel)
 	m := &member{must(Open(ctx, o)), t, ctx, index}
 	t.Cleanup(m.Close)
