@@ -67,16 +67,14 @@ type Gate struct {
 	// lines is by shard. It only grows, under mu.
 	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
-	ticking     atomic.Bool
-	mood        atomic.Pointer[mood]
-	turnarounds turnarounds
+	ticking atomic.Bool
+	mood    atomic.Pointer[mood]
 
 	mu       sync.Mutex
 	ticked   time.Time
 	shedding shedding
 	// dazed counts down the intervals after the gateway has been paused.
-	dazed  int
-	wokeAt time.Time
+	dazed int
 	// mean is how many sessions each line that is short of processors had in the last interval.
 	mean float64
 }
@@ -90,12 +88,6 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 
 // ShareWith takes a function that counts the cluster's gateways. It must come before any other call.
 func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
-
-// AssumeOpenLoop has overload refused however the clients behave. It must come before any other call.
-//
-// That sheds a load which has been in arrears since it connected. It is off because such a load cannot be told from a closed
-// loop, which a refusal only speeds up or ends. Turn it on where no client is one. See journal/overload.md.
-func (g *Gate) AssumeOpenLoop() { g.shedding.loop.assumed = true }
 
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
@@ -194,7 +186,7 @@ func processorTime() time.Duration {
 func (g *Gate) daze() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.dazed, g.wokeAt = 2*strainLag, time.Now()
+	g.dazed = 2 * strainLag
 	g.keepTicking()
 }
 
@@ -243,12 +235,12 @@ func (g *Gate) tick() {
 	span := min(max(float64(now.Sub(g.ticked))/float64(interval), 1), lifetime)
 	g.ticked = now
 	var all demand
-	var busy, pressed bool
+	var busy bool
 	var saturated, sessions int
 	for _, l := range *g.lines.Load() {
 		st := l.tick(g, span)
 		all.add(st.demand)
-		busy, pressed = busy || st.busy, pressed || st.pressed
+		busy = busy || st.busy
 		if st.saturated {
 			saturated++
 			sessions += st.sessions
@@ -256,13 +248,8 @@ func (g *Gate) tick() {
 	}
 	g.mean = float64(sessions) / float64(max(saturated, 1))
 	g.dazed = max(g.dazed-1, 0)
-	all.lagging = pressed && g.turnarounds.lag(now)
 	g.shedding.advance(all)
-	m, was := g.shedding.mood(), g.mood.Load()
-	if m.wokeAt = g.wokeAt; pressed {
-		m.pressedSince = cmp.Or(was.pressedSince, now.Add(-time.Duration(span+onset)*interval)) // it takes a moment to fill the windows
-	}
-	if m != *was {
+	if m := g.shedding.mood(); m != *g.mood.Load() {
 		g.mood.Store(&m)
 	}
 	if g.shedding.phase == refusing {

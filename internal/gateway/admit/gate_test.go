@@ -36,22 +36,15 @@ func (s *shard) transact() { _ = s.transactAt(new(Place)) }
 
 func (s *shard) transactAt(place *Place) error { return s.transactWithLag(place, 0) }
 
-// refusalTrip is how long a client takes to hear of a refusal, and come back.
-const refusalTrip = 8 * time.Millisecond
-
 // transactWithLag takes that long to get from the gate to the shard.
 func (s *shard) transactWithLag(place *Place, lag time.Duration) error {
-	s.gate.Resume(place)
-	defer s.gate.Idle(place)
 	defer place.Leave()
 	began := time.Now()
 	var err error
 	if verdict := s.gate.Enter(place, s.number, s.claim); verdict != nil {
 		err = <-verdict
 	}
-	if err != nil {
-		time.Sleep(refusalTrip)
-	} else {
+	if err == nil {
 		time.Sleep(lag)
 		queued := time.Now()
 		s.workers <- struct{}{}

@@ -24,8 +24,8 @@ type status struct {
 	// sessions counts those that wait or are in flight, and saturated says that they are short of processors.
 	sessions  int
 	saturated bool
-	// busy says that another interval must follow, and pressed that some wait.
-	busy, pressed bool
+	// busy says that another interval must follow.
+	busy bool
 }
 
 // tick moves the window by what the shard has reported, and admits or refuses those that wait. It needs g.mu.
@@ -34,9 +34,8 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	defer l.mu.Unlock()
 	arrived := float64(l.arrived) / span
 	st.sessions, st.served, st.returned = l.flying+len(l.queue), l.served, l.returned
-	st.queued, st.paced, st.doubted, st.ended = l.arrived, l.paced, l.doubted, float64(l.ended)/span
-	st.refused = l.refused
-	l.arrived, l.paced, l.doubted, l.served, l.returned, l.refused = 0, 0, 0, 0, 0, 0
+	st.queued, st.paced = l.arrived, l.paced
+	l.arrived, l.paced, l.served, l.returned = 0, 0, 0, 0
 	if g.dazed > 0 {
 		for _, p := range l.queue {
 			p.rhythm.presumePaced(g.shedding.loop.era)
@@ -57,7 +56,6 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	l.serve()
 	l.pressure.Store(int64(l.congested + l.waiting()))
 	st.saturated = l.congested > 0 && l.level() == strain.Saturated
-	st.pressed = l.pressed > 0
 	st.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1
 	return st
 }
@@ -115,8 +113,8 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	patience := time.Duration(s.patience()) * delay
 	// A queue that will soon be served is no overload, even if one was left at its bottom.
 	short := int(l.capacity * s.delay / 2)
-	if s.turnsAway() {
-		for l.congested > 0 && len(l.queue) > 2*l.stock() {
+	if s.hurries() {
+		for l.congested > 0 && len(l.queue) > short/4 {
 			l.refuseOldest(s)
 		}
 	}
@@ -129,11 +127,11 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	}
 	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
 	sudden := l.pressed < 2*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
-	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience) && !s.turnsAway()
+	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience)
 }
 
 func (l *line) refuseOldest(s *shedding) {
-	l.noteRefusal(l.queue[0], s.spells)
+	s.refuse(&l.queue[0].refusedIn)
 	l.queue[0].answer(ErrCongested)
 }
 

@@ -25,7 +25,7 @@ type line struct {
 	queue, retries []*Place
 	newestFirst    bool
 	// These are for this interval's demand.
-	arrived, paced, doubted, served, returned, refused int
+	arrived, paced, served, returned int
 	// pressed counts the intervals in a row that have ended with some waiting.
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
@@ -56,7 +56,7 @@ func (p *Place) Leave() {
 		return
 	}
 	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm}
-	next.rhythm.leftAt, next.rhythm.justLeft = time.Now(), true
+	next.rhythm.leftAt = time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -81,7 +81,6 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 	now := time.Now()
 	if claim != Retry {
 		p.rhythm.arrive(now, m.calm, m.era)
-		p.rhythm.followPause(now, m)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -93,39 +92,17 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 		l.pass(p)
 		return nil
 	}
+	p.since = now
+	p.verdict = make(chan error, 1)
 	p.queue = &l.retries
 	if claim != Retry {
 		p.queue = &l.queue
 		if l.arrived++; p.rhythm.paced(m.era) {
 			l.paced++
-		} else if p.rhythm.doubted || p.rhythm.leftAt.IsZero() {
-			l.doubted++
-		}
-		if m.turnsAway != 0 && l.congested > 0 && len(l.queue) > l.stock() {
-			return l.turnAway(p, m.turnsAway)
 		}
 	}
-	p.since, p.verdict = now, make(chan error, 1)
 	*p.queue = append(*p.queue, p)
 	return p.verdict
-}
-
-// stock is how many must wait to keep the window full.
-func (l *line) stock() int { return max(l.floor, int(l.capacity/2)) }
-
-// turnAway refuses p as it arrives. That saves waking it, and spares admitted work a burst of refusals in each interval.
-func (l *line) turnAway(p *Place, spell int) <-chan error {
-	l.noteRefusal(p, spell)
-	verdict := make(chan error, 1)
-	verdict <- ErrCongested
-	return verdict
-}
-
-func (l *line) noteRefusal(p *Place, spell int) {
-	if p.refusedIn != spell {
-		p.refusedIn = spell
-		l.refused++
-	}
 }
 
 func (l *line) waiting() int { return len(l.queue) + len(l.retries) }

@@ -15,15 +15,13 @@ const (
 // the wait, so only refusals shed them. See journal/overload.md.
 type loop struct {
 	// These are recent means of the demand's.
-	served, returned, queued, paced, doubted float64
+	served, returned, queued, paced float64
 	// signs counts the intervals in a row in which it has looked open.
 	signs int
 	// left is for how many more it counts as open. Once all its sessions have work in arrears, it looks closed.
 	left int
 	// era goes up when refusals have shown that the sessions' earlier pauses no longer count.
 	era int
-	// assumed makes it open, whatever it looks like.
-	assumed bool
 }
 
 // observe takes one interval's counts. They prove nothing unless many wait. Nor do late returns unless more are
@@ -34,8 +32,7 @@ func (l *loop) observe(d demand, many bool) {
 	follow(&l.returned, d.returned)
 	follow(&l.queued, d.queued)
 	follow(&l.paced, d.paced)
-	follow(&l.doubted, d.doubted)
-	rests := !d.lagging && d.arrived > d.rate && l.served >= 0.25 && l.returned < l.served/4
+	rests := d.arrived > d.rate && l.served >= 0.25 && l.returned < l.served/4
 	if !many || !rests && !l.wasPaced() {
 		l.signs = 0
 	} else if l.signs++; l.signs >= proof {
@@ -44,10 +41,7 @@ func (l *loop) observe(d demand, many bool) {
 }
 
 // wasPaced reports whether most of those that wait had time to spare before.
-func (l *loop) wasPaced() bool { return l.assumed || l.paced > l.queued/2 }
-
-// inDoubt reports whether most of those that wait have yet to show that they never have any.
-func (l *loop) inDoubt() bool { return l.paced+l.doubted > l.queued/2 }
+func (l *loop) wasPaced() bool { return l.paced > l.queued/2 }
 
 // inArrears reports whether most of those that are served come straight back.
 func (l *loop) inArrears() bool { return l.returned >= l.served/2 }
@@ -55,9 +49,7 @@ func (l *loop) inArrears() bool { return l.returned >= l.served/2 }
 func (l *loop) presumeOpen() { l.left = spell }
 
 // close follows refusals that gave the sessions no rest, however quickly they came.
-func (l *loop) close() {
-	*l = loop{served: l.served, returned: l.returned, era: l.era + 1, assumed: l.assumed}
-}
+func (l *loop) close() { *l = loop{served: l.served, returned: l.returned, era: l.era + 1} }
 
 func (l *loop) forget() { l.left = max(l.left-1, 0) }
 

@@ -57,7 +57,7 @@ func TestALargeClosedLoopWaits(t *testing.T) {
 
 // Refused at the Gate's delay, each session would be back ten times a second.
 func TestAClosedLoopTooLargeToWaitIsRefusedSlowly(t *testing.T) {
-	const sessions = 2000
+	const sessions = 1000
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.service = 50 * time.Millisecond
 		var all sync.WaitGroup

@@ -17,8 +17,6 @@ type pool struct {
 	// from is when the counting begins. late has each served transaction's time from when it was due.
 	from time.Time
 	late []time.Duration
-	// begins starts each transaction with a batch that needs no shard.
-	begins bool
 }
 
 func newPool(s *shard, sessions int, from time.Duration) *pool {
@@ -32,9 +30,6 @@ func newPool(s *shard, sessions int, from time.Duration) *pool {
 func (p *pool) serve() {
 	var place Place
 	for due := range p.due {
-		if p.begins {
-			p.begin(&place, 200*time.Microsecond)
-		}
 		if p.transactAt(&place) == nil && due.After(p.from) {
 			p.mu.Lock()
 			p.late = append(p.late, time.Since(due))

@@ -3,16 +3,17 @@ package admit
 import "time"
 
 const (
-	// A crowd may wait for any time. More may wait for closedPatience, in multiples of the Gate's delay, if their
-	// loop is closed. For more than a throng that must be beyond doubt.
+	// A crowd may wait for any time. So may a throng for closedPatience, in multiples of the Gate's delay, if its loop is closed.
 	crowd, throng  = 400, 2048
-	closedPatience = 50
+	closedPatience = 20
 	// longWait, in the same unit, is when one that has been passed over is served first, or refused in a closed loop.
 	longWait = 10
 	// lasting is for how many intervals an overload must fail to shrink before anyone is refused.
 	lasting = 40
 	// outrunWeight is for how many of those an interval counts if an open loop has outrun shards at full speed.
 	outrunWeight = 10
+	// warmUp is for how many intervals an excuse holds.
+	warmUp = 200
 	// spell is for how many intervals refusals go on. Another follows if they are still needed.
 	spell = 80
 	// longestArrears is for how many intervals quick refusals may fail to clear a loop's backlog before it counts as closed.
@@ -40,14 +41,7 @@ type demand struct {
 	// served counts the attempts that ended after a wait, and returned the sessions that came straight back from such a one.
 	served, returned int
 	// queued counts all that began to wait, and paced those among them whose sessions have had time to spare.
-	// doubted counts those that may have.
-	queued, paced, doubted int
-	// refused counts the sessions that had their first refusal of the spell.
-	refused int
-	// ended is how many attempts ended in the interval.
-	ended float64
-	// lagging says that clients are slow to answer even in the middle of a transaction.
-	lagging bool
+	queued, paced int
 }
 
 func (d *demand) add(other demand) {
@@ -60,9 +54,6 @@ func (d *demand) add(other demand) {
 	d.returned += other.returned
 	d.queued += other.queued
 	d.paced += other.paced
-	d.doubted += other.doubted
-	d.ended += other.ended
-	d.refused += other.refused
 }
 
 // outruns tells overload from a stall, in which the queue grows because the shards are far below their usual rate.
@@ -85,26 +76,25 @@ type shedding struct {
 	spells, refused int
 	// hurried counts the intervals for which the sessions have been in arrears, although they were refused at once.
 	hurried int
-	// recovering counts down the intervals since refusals.
-	recovering int
-	drain      drain
+	// excused and recovering count down the intervals since an excuse and since refusals.
+	excused, recovering int
 }
 
 // excuse does nothing if the overload was there before.
 func (s *shedding) excuse() {
 	if s.recovering == 0 {
-		s.drain.begin()
+		s.excused = warmUp
 	}
 }
 
 // advance ends an interval.
 func (s *shedding) advance(d demand) {
+	s.excused = max(s.excused-1, 0)
 	s.recovering = max(s.recovering-1, 0)
 	s.depth += (float64(d.waiting) - s.depth) / 4
 	s.crowded = d.waiting > crowd
-	s.drain.advance(d.ended, s.depth > crowd/4)
 	s.loop.observe(d, d.waiting > crowd/4 || s.phase == refusing)
-	if !s.drain.excuses() {
+	if s.excused == 0 {
 		s.loop.forget()
 	}
 	if s.phase == refusing {
@@ -118,7 +108,7 @@ func (s *shedding) advance(d demand) {
 	switch {
 	case !s.overloads(d.waiting, d):
 		s.age = 0
-	case s.age >= lasting && !s.drain.excuses():
+	case s.age >= lasting && s.excused == 0:
 		s.loop.presumeOpen() // only quick refusals can show whether it is
 		s.beginSpell()
 	case s.loop.open() && d.outruns():
@@ -136,7 +126,7 @@ func (s *shedding) backlog(sessions int, d demand) float64 {
 // overloads reports whether that many sessions are too many to let wait.
 func (s *shedding) overloads(sessions int, d demand) bool {
 	patience := float64(closedPatience)
-	if s.loop.open() || sessions > throng && s.loop.inDoubt() {
+	if s.loop.open() || sessions > throng {
 		patience = 1
 	}
 	return sessions > crowd && s.backlog(sessions, d) >= patience
@@ -149,10 +139,9 @@ func (s *shedding) beginSpell() {
 
 func (s *shedding) continueSpell(d demand) {
 	s.age++
-	s.refused += d.refused
 	s.recovering = warmUp
 	switch {
-	case !s.turnsAway() || !s.loop.inArrears():
+	case !s.hurries():
 		s.hurried = 0
 	case s.hurried < longestArrears:
 		s.hurried++
@@ -178,29 +167,34 @@ func (s *shedding) patience() int {
 	return longWait
 }
 
-// turnsAway reports whether refusals come at once. An open loop's client may have work waiting for each
-// session that waits here. That would be ruinous for a closed loop, so late returns alone are not enough.
-func (s *shedding) turnsAway() bool { return s.phase == refusing && s.loop.wasPaced() }
+// hurries reports whether refusals must come at once, since the clients have work waiting for each session that waits here.
+// That would be ruinous for a closed loop, so late returns alone are not enough.
+func (s *shedding) hurries() bool {
+	return s.phase == refusing && s.loop.wasPaced() && s.loop.inArrears()
+}
 
 // mood is what an attempt needs to know of a shedding as it enters.
 type mood struct {
 	calm         bool
 	era          int
 	straightBack time.Duration
-	// turnsAway is the spell, if that refuses at once, and else zero.
-	turnsAway int
-	// pressedSince is since when some have been waiting, and wokeAt when the gateway's last pause ended. Either may be zero.
-	pressedSince, wokeAt time.Time
 }
 
 func (s *shedding) mood() mood {
-	if s.turnsAway() {
-		return mood{era: s.loop.era, straightBack: briefRest, turnsAway: s.spells}
+	if s.phase == refusing && s.loop.wasPaced() {
+		return mood{era: s.loop.era, straightBack: briefRest}
 	}
 	return mood{calm: s.phase == orderly && s.depth < crowd/4, era: s.loop.era, straightBack: straightBack}
 }
 
+// refuse counts a refusal of a session, given the last spell that refused it.
+func (s *shedding) refuse(last *int) {
+	if *last != s.spells {
+		*last, s.refused = s.spells, s.refused+1
+	}
+}
+
 // atRest reports whether advance has nothing left to count down.
 func (s *shedding) atRest() bool {
-	return s.phase == orderly && !s.drain.excuses() && s.recovering == 0 && !s.loop.open()
+	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && !s.loop.open()
 }

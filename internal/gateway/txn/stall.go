@@ -53,7 +53,6 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 // Idle says that the session is about to wait for its client, and will call only Interrupt before Resume.
 // Meanwhile open cursors are fetched ahead, as for a blocked reader, so that the shards get their backends back.
 func (t *Txn) Idle() {
-	t.manager.config.Gate.Idle(&t.place)
 	if len(t.active) == 0 {
 		return
 	}
@@ -81,7 +80,6 @@ func (t *Txn) EndStatements() {
 
 // Resume ends what Idle began, if anything.
 func (t *Txn) Resume() {
-	t.manager.config.Gate.Resume(&t.place)
 	if t.resume != nil {
 		t.resume()
 		t.resume = nil
