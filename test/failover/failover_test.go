@@ -92,8 +92,12 @@ func TestOldDiskDoesNotCount(t *testing.T) {
 	s := newScene(t)
 	dir, old := cluster.NodeDir(s.first.Name), filepath.Join(t.TempDir(), "old")
 	s.must(cluster.Kill(s.first.Name))
-	s.must(os.RemoveAll(filepath.Join(dir, "postgres", "run"))) // a socket cannot be copied
-	s.must(os.CopyFS(old, os.DirFS(dir)))                       // which loses owners and modes
+	// Sockets cannot be copied. A former primary still has those at which its backends called it.
+	sockets, _ := filepath.Glob(filepath.Join(dataOf(s.first), "pg_stat_tmp", ".s.PGSQL.*")) // the pattern is valid
+	for _, path := range append(sockets, filepath.Join(dir, "postgres", "run")) {
+		s.must(os.RemoveAll(path))
+	}
+	s.must(os.CopyFS(old, os.DirFS(dir))) // which loses owners and modes
 	cluster.Heal(t)
 
 	s.signal(syscall.SIGSTOP, s.second)
