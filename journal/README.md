@@ -19,7 +19,9 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [gateway-stalls](gateway-stalls.md) | Why did a collection of garbage hold up every message, and why are huge pages gone? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
+| | [ten-minutes](ten-minutes.md) | Why did ten minutes with two kills miss the p99, with cores idle? |
 | | [queues](queues.md) | Who should go first when a checkout waits in dozens of queues, and a browse in two? |
+| | [cheaper-statements](cheaper-statements.md) | Is there a sure gain left in any process? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |
 | | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? |
@@ -50,6 +52,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [additive](additive.md) | How is an addition answered without its lock, and what must come after the lock? |
 | | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
 | | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
+| | [refusals](refusals.md) | When do refusals begin, and why did 10,000 sessions cost so much? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
 | | [typed-plans](typed-plans.md) | How does the planner tell the executor what to do? |
@@ -66,6 +69,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [change-feed](change-feed.md) | Where does the change feed come from? |
 | | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
+| | [twins](twins.md) | How does a table change its placement while it is in use? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
@@ -83,6 +87,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
 | | [main-job-figures](main-job-figures.md) | What rate holds the p99 for minutes, against 55ffa9f? |
+| | [earlier-figures](earlier-figures.md) | How fast were 0.2.0 and the builds after it? |
 | | [tail](tail.md) | What makes the main job's p99, and which ways of scheduling lost? |
 | | [background-work](background-work.md) | Which background work delays the peak, and why do low weights not help? |
 | | [first-core-figures](first-core-figures.md) | How did 0.1.0 compare with Citus? |
@@ -94,6 +99,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
+| | [promises](promises.md) | What did clients that share no code with Sluice find? |
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |
 | | [simulation](simulation.md) | What does a simulation of the real state machines find? |
 | | [second-look](second-look.md) | What did a fresh check of the SQL layer find? |

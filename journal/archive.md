@@ -13,11 +13,31 @@ All but the last were weighed by reasoning, and not built.
 | Restore each shard to a time, and mend afterwards | A missing prepare cannot be made up, and a commit cannot be taken back. |
 | Read all positions twice, and keep them if nothing committed between | Never succeeds under load. |
 | Hold decisions, drain them, read positions, let go | Three rounds: a home that is let go first could make a participant commit before that one has read its position. |
-| **Hold every commit before it is sent to PostgreSQL, `COMMIT PREPARED` too** | Chosen. Two rounds, and nothing to drain. |
+| **Hold every commit before it is sent to PostgreSQL, `COMMIT PREPARED` too** | Chosen at first. Two rounds, and nothing to drain. |
 
 Once all shards have paused, each reads the end of its log and carries on. Take any moment between the two rounds. Every commit in the cut was let go before it, so all that it rests on was logged before it, and every position is read after it. A commit that is still in flight may be in or out, since nothing in the cut can have seen it. That moment is also the point's time, which makes both promises about time exact.
 
 A pause lapses after 200 ms, and then its cut is refused. A round before it asks each primary whether it could archive, so a dead shard or a full archive causes no pause at all. The answer leaves under the lease, so no later term was committing meanwhile.
+
+## Cutting at a timestamp
+
+That pause lasted as long as the slowest shard took to answer, on every shard, every second. Among 280 some always take tens of milliseconds. So a point is now the snapshot at a timestamp *T*:
+
+1. *T* is announced while it still lies ahead. That holds nothing back. A shard whose clock has reached *T* refuses.
+2. From then on a shard keeps commits above *T* from PostgreSQL.
+3. Once shard 0's primary has a tick above *T*, it notes the time and tells the shards. Each raises its clock to *T*, waits for its own decisions up to *T* to land, reads its position and lets go.
+
+Every vote up to *T* was logged before its shard's clock passed *T*, and whatever a commit has read has a lower timestamp. Three things did not follow from that:
+
+| Gap | Options | Chosen |
+| --- | --- | --- |
+| A commit below *T* can hold a sequence value that was drawn after shard 0's cut. | Have every draw raise the drawer's clock, on each path by which values travel. Or tell shard 0 last. | Shard 0 is told last. Its commits alone still wait for the slowest shard. |
+| A `SERIALIZABLE` home commits at a timestamp that it fixed earlier. | Wait for its gateway, or push it as a reader would. | It is pushed. |
+| When the oracle passed *T* is known only to within a round trip, and both promises about a point's time were exact. | Have the oracle stop for a trip, or use its wall clock, or let no shard go before step 3. | The last. Nothing above *T* is acknowledged before the noted time, and nothing that begins after it lies below. |
+
+Waiting for its own decisions is new, and with the old limit of 200 ms a shard on a slow disk would never have had a point. So commits that PostgreSQL is writing get 2 s. The notice is four times what the last announcement took, since commits wait out the 200 ms if shard 0's primary dies meanwhile.
+
+The simulation takes points back to back with the real cores, through all its faults, and checks each for whole transactions, for what they read, and for both promises about time. It caught each of six planted bugs. It has no sequences, so shard 0's going last rests on the argument alone. Its one find was a repeated announcement, which began a cut anew after the clock had been raised to exactly *T*.
 
 ## The WAL
 
@@ -39,7 +59,7 @@ An id from after the cut has no row, and a lookup would fence it and say `aborte
 
 - A shard of one knows its log is durable only as far as some commit has asked. The first test lost a segment to the checkpoints of its own first base backup. The shipper now syncs when no point has asked.
 - A time that is behind the latest point's is moved up, for clocks that go back. That would have relabelled the old point of a paused and deposed primary as the newest. Positions are now compared first.
-- With the pause taken out, restores to random moments still passed, since shards answer within a millisecond of each other. `TestNoCutFollowsACommitSinceItsPause` fails on that.
+- With the pause taken out, restores to random moments still passed, since shards answer within a millisecond of each other. `TestNoCutFollowsALaterCommit` fails on that.
 
 ## Figures
 

@@ -72,7 +72,42 @@ Four unreplicated shards and two `pgbench` clients shared three cores of a machi
 | Two inserts under different keys, sent by the client | 2,475 and 3,150 |
 | `INSERT` whose trigger inserts under another key, by a call | 4,900 and 4,375 |
 
-Bulk writes are the weak point. The marketplace's load of 2,000 users makes 20,000 calls, of which 12,000 ask every shard. It took nine minutes there, and about 290 s of CPU. Loading first and distributing afterwards took 81 s, with all test steps. Nothing has been profiled yet. Three things are known to be wasteful: a waiting backend plans each statement anew, shards take turns even when their calls only read, and no calls are batched.
+Bulk writes are the weak point. The marketplace's load of 2,000 users makes 20,000 calls, of which 12,000 ask every shard. It took nine minutes there, and about 290 s of CPU. Loading first and distributing afterwards took 81 s, with all test steps.
+
+## Many rows
+
+Profiles were flat: most time goes into waking processes, and the machinery of a step takes 0.3 to 0.5 ms in five functions. Printing each request showed more. An order in the marketplace took nine round trips, and after each stop its shard also listed its locks. So only fewer trips help.
+
+Times are CPU of all nodes for one row, in single runs on the same crowded cores, where equal runs differ by a fifth.
+
+| Change | Statement | Before | After |
+| --- | --- | --- | --- |
+| [Lookups stay on two shards](bugs/lookup-asked-all-shards.md); from the 16th stop on, all the code's tables count as read | 1,000 orders and 3,000 ledger rows, measured together with the next | 12.9 ms | 8.8 ms |
+| Answers are remembered | ledger rows, three for each question | 10.3 ms | 7.0 ms |
+| Inserts are posted and merged | `UPDATE` with an audit trigger | 2.66 ms | 0.33 ms |
+| | a loop of inserts with a global key | 4.62 ms | 0.42 ms |
+| | `INSERT` with an audit trigger | 2.95 ms | 1.21 ms |
+| | orders, which also read | 18.6 ms | 11.1 ms |
+
+**Posting.** An insert of one row either counts one or fails. So code that has no handler need not wait for it. The gateway grants that for a statement that it has just planned and run, with a credit that bounds the queue. Deciding in the catalog would also have served single rows, but there the statement around the code is not known, and neither is the text of `EXECUTE`. Small statements keep the exact order of their errors this way.
+
+A handler anywhere in the statement rules posting out. My first plan was to flush when a block is entered. But the hook for that already lies inside the block, so a post that ran on the waiting backend would be rolled back with it.
+
+Not built:
+
+| Idea | Why not |
+| --- | --- |
+| Guess the answers of reads, and check the guesses in one query | The planner gathers the whole table for a subquery that is correlated with an array. A wrong guess also needs the statement run again. |
+| Prepare a waiting backend's steps | Users' code could replace the prepared statement. |
+| Let all shards run a window of rows, and sort their posts | It would spare an `INSERT` its cue for each row, which is most of its 1.2 ms. It needs proof that the code makes no other call. |
+
+With `--users 50000` and all triggers calling, the marketplace's 100,000 orders had not loaded after 14 minutes at a load average of 300. Loading first and placing afterwards took 11 minutes, with all test steps.
+
+## Functions that stay with a key
+
+`SELECT name_of(seller_id) FROM listings` was refused just because `name_of` was proved to stay on one shard. A function that could not be proved ran. Generated code met that in 7 of 3,840 statements.
+
+A test for the key at the top of each such body would have made all their statements into ones that may call. Instead a statement that is refused is planned again, with a call in place of each use. A dead `CASE` branch keeps the original, so PostgreSQL still resolves the result's type. The first version missed a column's default, which then ran on the wrong shard and stored NULL. Tables with such defaults are left out.
 
 ## What the first runs found
 

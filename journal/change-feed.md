@@ -32,7 +32,7 @@ The ticket sale at 13,000 statements a second, on ten quiet cores with 8 shards 
 | Processor time a statement, µs | 557, 546, 548 | 630, 666, 663 |
 | Multi-shard p99, ms | 49, 39, 48 | 113, 158, 147 |
 
-The aim was a tenth more, and is missed. All of the rise is on the shards. It has not been profiled. The suspects are the statement that tells the backend the transaction's id, which these writes did not need before, the capture's six `SET` clauses, and the purge. One sample in each run had the slot 280 to 450 kB behind, which is about a second, with a consumer that confirmed once a second.
+The aim was a tenth more, and is missed. All of the rise is on the shards. We suspected the capture's six `SET` clauses and the purge, and were wrong. In a profile of PostgreSQL (two unreplicated shards, 3,000 statements a second, 6 s) the capture has 20% of the samples, and they are spread: 7.5 for its `INSERT`, 2.8 for reading the trigger's condition anew in each statement, 2.7 for those clauses, and most of the rest for PL/pgSQL. The purge's deletes have 0.2. So no small edit halves the cost; a capture from the WAL would. One sample in each run had the slot 280 to 450 kB behind, which is about a second, with a consumer that confirmed once a second.
 
 ## Known costs
 

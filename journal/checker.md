@@ -149,6 +149,26 @@ All on eight cores of a machine with a load of 50 to 120, which gave each run 14
 
 The most on one build is 178 faults and 219,711 transactions, far from the aim of 1,000 and five million. The doomed reader came about once in 100,000 transactions, and has not come in the 524,000 since its fix.
 
+### Before release 0.4.0
+
+These had 1 or 2 shards at first, 4 to 8 clients, and the page guard on, on a machine of 32 cores with a load of 100 to 360. Two more were ended by hand, unchecked: `--duration 3h` had sized their tables for three hours, which made each copy and vacuum crawl.
+
+| seed | build | PostgreSQL | faults | result |
+| --- | --- | --- | --- | --- |
+| 3179775449 | ab35effb | 15 | 100 | held |
+| 2576299837 | ec27cb9b | 18 | 100 | held |
+| 1985550827 | ec27cb9b | 15 | 100 | `connection`: DDL waited for a [split's deletion](split.md) |
+| 1678280061 | 2759e255 | 15 | 100 | held, with three restores |
+| 1540496389 | cfa0b1bd | 15 | 11 | `recovery`: [a load in doubt](bugs/doubt-holds-up-other-tables.md) |
+| 258851689 | cfa0b1bd | 18 | 100 | `connection`: that deletion again |
+| 2400194059 | ef84c62c | 15 | 100 | held |
+| 258851689 | after both fixes | 18 | 100 | held |
+| five seeds | 9863beb2 | 15 and 18 | 410 | `connection` in all: [DDL under overload](bugs/ddl-crawls-under-overload.md) |
+| 1252158754, 2960192769 | 809b2c62 | 15 | 119 | held |
+| 1625080581 | 809b2c62 | 18 | 70 | `errors`: [one 55P03](bugs/draw-times-out.md) |
+
+An earlier run had ended unchecked with "shard 0 is not being split". We had blamed the load. But a first split refuses one of the checker's triggers, so every such run on one shard ended so. The checker now forces it. A fault that cannot be made now fails `recovery`, and the record is still checked. So does a gateway that stays stuck, which is then restarted: one planted bug had lost DDL, and with it the final lists.
+
 ### Long runs on separate machines
 
 One `sluice verify` with 48 clients and all faults on each machine of 8 cores.

@@ -50,6 +50,7 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 - Code with an exception handler ends subtransactions that do not sign. Those of others' code, in the same instant, count as its own.
 - A deferred key counts as taken from whoever may have freed one, if `SET CONSTRAINTS` checks it early.
 - A transaction that starts with DDL, or that a habit has misjudged, has a branch at `READ COMMITTED`. Its reads of what it has written are compared by table and shard key.
+- A reference to a parent that was updated since the snapshot can uphold a doubt. Of 167 pairs of statements with no conflict and an old snapshot, 6 restarted so. The likely cause is that a joint lock's record has only its strongest mode. Two more restarted on a table with an exclusion constraint.
 - A lock on one partition counts for its whole tree.
 - The pages cannot be read while somebody waits for `ACCESS EXCLUSIVE` on their table.
 
@@ -64,4 +65,4 @@ Nearly all came the same way. The lock rule took a commit for the earlier holder
 | CPU, µs a statement | 1,064; 1,162; 1,095 | 1,056; 1,190; 1,072 |
 | Single-shard p99, ms | 2,048; 180; 103 | 34; 128; 34 |
 
-That shows no change either way. `test/disjoint` ran 100,009 transactions under seed 3 with no restart. Seed 2, a commit earlier, had one in 57,358, in a long transaction, whose cause was not found.
+That shows no change either way. `test/disjoint` ran 100,009 transactions under seed 3 with no restart. Seed 2, a commit earlier, had one in 57,358, in a long transaction, [for a row in a reused place](bugs/undone-update-passes-on-a-lock.md). With that mended, seed 2 ran 100,009 with none.

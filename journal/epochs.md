@@ -54,3 +54,27 @@ Leaving it out, which is unsafe, saved 3.7, 7.4 and 7.2%: more than it used to, 
 | Statements and the home's commit in one write | The timestamp would precede the locks, so a decided commit could wait for a lock while readers wait for it. |
 | No import where PostgreSQL's own snapshot is the same | It is the same only on the first statement's keys. Later statements would restart where PostgreSQL does not. |
 | Marks on demand | A mark rides in the same `SELECT` as the position in the WAL, which is needed anyway. |
+
+## On a slow network
+
+On 64 shards of separate machines, four fifths busy, there were 16,300 epochs a second for 18,300 commits. They saved hardly a flush, in order to spare a few milliseconds of transactions that spent 70 on links.
+
+The machines' speed drifts, so variants took turns every 6 s within one run. First on 16 shards ([patch](variants/far-epochs.patch)), in two runs, the first of them overloaded:
+
+| Variant | Members' machines, ms of processor time for each commit | Epochs a second | Median latency in the second run, ms |
+| --- | --- | --- | --- |
+| As it was | 4.05; 4.11 | 3,400; 4,100 | 30 |
+| The lazy standby is fed after 30 ms of waiting, not 10 | 4.32; 4.03 | 3,200; 5,000 | 23 |
+| That, with epochs twice as long, and 5 ms when hurried | 4.20; 3.89 | 2,100; 2,900 | 26 |
+| That, with epochs always of 20 ms, and 10 when hurried | 3.83; 3.66 | 1,300; 1,300 | 29 |
+
+I had guessed that slow acknowledgements were making both standbys eager. The second row shows no gain from that, and was dropped.
+
+On one machine such epochs would cost the main job its p99. So they grow only with the round trip to the nearest member on another machine, which a primary measures anyway, from 1 ms on. There a p99 of 50 ms is out of reach already. On 64 shards in overload, with the change off and on in turn:
+
+| | Off | On |
+| --- | --- | --- |
+| Commits a second, in alternate slots | 14,480; 14,080 | 15,680; 15,640 |
+| Busy cores of the members' 112 | 82.4; 83.5 | 81.7; 82.2 |
+| Epochs a second | 14,700; 15,000 | 7,400; 7,200 |
+| Writes to disks a second | 94,000; 97,000 | 70,000; 70,000 |

@@ -61,6 +61,14 @@ A statement left its [lane](lanes.md) after one slow batch, and came back only a
 
 ## What bounds it
 
+The first series ended with these runs, on 7085f9a6 with 4165f582 and 86274dd8. One client machine of the long one lost half of its time, and had nearly all the abandoned transactions.
+
+| Offered | Additive | Time | Goodput | Refused | Abandoned | Single-shard p50, p99, network's share, ms | Multi-shard, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000/s | yes | 10 min | 96,600 | 1.7% | 0.9% | 35, never, 1,590 | 124, never, 4,000 |
+| 100,000/s | no | 90 s | 98,700 | 0.6% | 0.03% | 22, 1,440, 127 | 85, never, 348 |
+| 150,000/s | yes | 30 s | 127,000 | 13% | 0.01% | 58, never, 193 | 215, never, 582 |
+
 In the ten-minute run, of 160 cores:
 
 | Backends | Shard nodes | Gateways | Replication | Meta nodes | Tunnels, the machines' agents and kernel threads | Stolen | Idle |
@@ -83,4 +91,35 @@ The load left about 100 idle backends on each of the 280 shards, and 50 on each 
 
 ## Losses of power
 
-The run in [scale](../docs/scale.md#losses-of-power) was the second. In the first, my script could not restart the nodes, because the cut had emptied its own files of process ids. So one machine after another stayed down, all four for about four minutes. 23 lookups were reported broken. The three that the report prints had found no gateway to connect to, and I did not read the others. Once the nodes were started, every other check held, and none of 8,860 commits was lost.
+The second run of `sluice verify` was clean, over 89,196 transactions. In the first, my script could not restart the nodes, because the cut had emptied its own files of process ids. So one machine after another stayed down, all four for about four minutes. 23 lookups were reported broken. The three that the report prints had found no gateway to connect to, and I did not read the others. Once the nodes were started, every other check held, and none of 8,860 commits was lost.
+
+## The second series: its questions
+
+One machine has one speed, so it cannot answer these.
+
+1. Does a member's measure of its machine tell the weak ones, and do primaries leave them, once, under load? A quarter of the cluster can show that.
+2. With that, and with clients that have room, what does the whole cluster carry for ten minutes, with and without `set_additive`?
+3. On machines of even speed, are 280 shards as quick as 64?
+4. Do today's protocols keep every promise through losses of power and partitions?
+
+## The second series
+
+[Scale](../docs/scale.md) has the two long runs. All were additive unless a row says otherwise. The machines were quicker than in the first series, and the settings differ, so the step from 96,600 is not the code's alone. What was timed by itself is in [epochs](epochs.md#on-a-slow-network) and [placement](placement.md#weak-machines).
+
+| Cores of the members' and the gateways' machines | Offered | Goodput | What happened |
+| --- | --- | --- | --- |
+| 4 × 8 and 3 × 3, with 16 shards | 37,500 | 37,000 | 0.7% refused, in two bursts. None with `--admission-delay 500ms`. |
+| The same on other machines, which lost a seventh of their time | 37,500 | 32,500; 35,700 | With that delay. The first fell 15 s behind, and refused nothing. |
+| 15 × 8 and 12 × 3 | 150,000 | 132,900 | 9% refused. Gateways' machines were 63 to 87% busy. |
+| The same, twice more, without TLS to clients | 150,000 | 95,000; 116,000 | Taken for closed loops: 14,000 sessions waited at the gates, and most machines idled. The second had no exports. |
+| 14 × 8 and 12 × 4, of an older generation | 135,000 | 108,500 | The same, with the longer delay. All these precede the gate of 184c7528. |
+| 15 × 8, with 8 × 3 and 4 × 4 | 150,000 | | Broken off after 90 s. Gateways whose machines lost over a tenth of their time refused most, while members were 30% idle. |
+| 14 × 8 and 12 × 4 | 150,000 | 146,700 | Ten minutes |
+| The same, not additive, on that run's data | 150,000 | | Void: two machines' disks filled. |
+| The same, on new data | 150,000 | 141,600 | Ten minutes |
+
+**Huge pages** were reserved on two of four machines between two runs. Their backends' time, relative to their nodes', went from 1.62 to 1.36 and from 1.53 to 1.47. On the other two it went from 1.53 to 1.62, and from 1.31 to 1.43. That is about 15%, from one pair of runs.
+
+**What is next.** With `set_additive` a single-shard transaction waited 12.5 ms for other commits, against 3.0 without, and participants asked homes 1,300 times a second against 130. I did not find out why. A browse of the hottest event waits for all its prepared checkouts, and is then run twice, since later ones have landed meanwhile. On one saturated machine there were 680 reruns a second for 1,135 reads in lanes. Reads that share one imported snapshot would cost far less.
+
+**280 shards** left question 3 open, since three of 18 machines lost a quarter of their time. One of the two client machines started late, by 164 ms at p99. The other's p99 was 129 and 365 ms, which is still 1.8 and 1.9 times that of 64 shards. Waits for ticks and proofs grew fivefold and more, which slow members do not explain.

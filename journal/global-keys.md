@@ -122,6 +122,27 @@ A profile is flat, and much of it is waking processes. An insert is five request
 
 With 2 million rows and `GOGC=50`, a `COPY` grew the gateway's peak by 9 MB.
 
+### All features side by side
+
+Those reads and updates had [a bug](bugs/lookup-asked-all-shards.md) in them. These are from 2fdbfe19, in the same setting with eight clients and prepared statements. The load average was over 300, which about doubles all times. Keys are uniform in 20,000. A run has 200 to 4,000 transactions.
+
+| Transaction | µs without the feature | µs with it |
+| --- | --- | --- |
+| `SELECT` by `(k, id)`, or by `id` | 276, 249, 235 | 598, 550, 459 |
+| `UPDATE`, likewise | 1,030, 805, 830 | 2,219, 1,782, 1,794 |
+| `INSERT`; the primary key is `(k, id)`, or `id` | 775, 1,120, 925 | 3,663, 3,075, 4,176 |
+| `INSERT` with a foreign key to another table's shard key | the same | 5,134, 3,667, 5,450 |
+| `INSERT` of two rows with different keys, and no feature | the same | 1,900, 1,550, 2,240 |
+| `INSERT` whose trigger inserts under its own key, or another | 1,281, 806, 1,374 | 5,534, 4,166, 6,551 |
+| A read and an update, at `REPEATABLE READ` or `SERIALIZABLE` | 1,450, 1,175, 1,425 | 1,491, 1,324, 1,850 |
+| `UPDATE ... WHERE k IN (n, -n)` of `v`, or `SET k = -k` | 2,863, 3,062, 2,738 | 26,250, 24,100, 22,800 |
+| A row of a `COPY` of 200,000 with a global key, or a foreign key (at ed59babb) | 3 | 40, or 29 |
+| A row of an `UPDATE` of 100,000 shard keys (at ed59babb) | 3 | 50 |
+| A row of an `INSERT` with that trigger: 50,000 local, 3,000 calling | 69 | 1,502 |
+| A row of such an `UPDATE` | 74 | 236 |
+
+The lookup now meets its aim. The insert cannot in this design: two plain rows on two shards already cost about twice one row, before any note is made or taken.
+
 ## Known gaps
 
 - At `REPEATABLE READ`, once there is a snapshot, a new key rewrites its table, to see rows that the snapshot lacks. PostgreSQL refuses that if the table is the type of another's column. Autocommit works.

@@ -37,14 +37,19 @@ Its first form also checked the history's order, and had not ended after ten min
 | Watching the topology | One call a second for each node | 940 a second. One change is one record for each node. A burst is gathered for 0.1 s, and by standbys for 2.8 s. |
 | Primaries' beats, for the horizon | About 6 a second each | 1,700 a second |
 | A term's start | A round on each primary, and an empty request on each link where an answer waits | Bounded by the work under way |
+| Surveys for [weak machines](placement.md#weak-machines) | A call on each primary every 4 s | 70 a second |
 | Pins | A call on every shard each 5 s, from each gateway with an old snapshot | 1,100 a second with 20 exports |
 
 ## What still grows
 
-**An archive's point** holds back all commits until the slowest shard has answered. This was designed and not built:
-
-- Announce a tick *T* ahead of time. Each shard cuts by itself once its clock has passed *T* and its own decisions up to *T* are logged, and holds back only later commits meanwhile. Whatever a commit rests on has a lower timestamp, so no shard waits for another.
-- But a statement that comes with its commit can draw a sequence value after shard 0's cut, and still commit below *T*. Every draw would have to raise the drawer's clock. A `SERIALIZABLE` home also commits at a timestamp that it fixed earlier.
-- And the moment at which the oracle passes *T* is known only to within a round trip. The two promises about a point's time are exact today. They would stay so only if the oracle gave no ticks during that trip.
+**An archive's point** held back all commits until the slowest shard had answered. [Now](archive.md#cutting-at-a-timestamp) only shard 0's wait for that.
 
 **A cursor in an open `REPEATABLE READ` transaction** stops pruning on every shard. Its next statement may go anywhere, so that is its right, as on one PostgreSQL. An export by one statement gives up the horizon once every shard has taken its snapshot, and is fetched ahead to the gateway's disk, so that the shards can let go too. With the main job's four exports the shards remembered 1.4 million commits after 50 s. With only the plain one, 16 shards remembered 3,000.
+
+That stays, within `max-idle-in-transaction` and `max-transaction-age`. These were reasoned about:
+
+| Option | Why not |
+| --- | --- |
+| Hold only the shards that the transaction has reached | Its next statement elsewhere would get 40001 with no fault or conflict. `pg_dump` works just so. |
+| Give up the snapshot once a cursor has been fetched ahead | The same, for whatever follows the cursor. |
+| Hold only the tables that it has read | PostgreSQL has one horizon for a database. |

@@ -91,3 +91,15 @@ What restarts did cost was a second wait for admission. A rerun now skips it, as
 ## Still open
 
 The limit cannot tell whether running fewer helps. If autocommit writers alone fail over 45% of a kind, that kind runs two at a time on each gateway for no gain.
+
+## Beside 55ffa9f
+
+Choosing the hottest row's shard as the home had cost transfers on 100 rows a shard a fifth, and was narrowed. That loss is gone. These are `sluice bench transfer --rows 800 --sessions 128` on 8 shards of 3, with six quiet cores and the data in memory, for 5 s after 5 of warm-up, in the order old, new, new, old.
+
+| Transfers a second | 55ffa9f | Now |
+| --- | --- | --- |
+| 2 shards | 2,977; 3,571 | 3,312; 3,454 |
+| 8 shards | 563; 559 | 591; 600 |
+| 8 shards, pipelined | 731; 797 | 778; 775 |
+
+With a warm-up of 1 or 2 s on busy cores, the new build's shards seemed to take up to half as much again, with or without hot rows. Part of that is standbys starting their spare backends anew after the benchmark's DDL.

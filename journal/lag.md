@@ -71,7 +71,15 @@ With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on b
 
 ## By size
 
-`BenchmarkLargeShard` found nothing more that grows between 1 and 10 GB; the manual has its [figures](../docs/failover.md#how-long-it-takes). The files were in memory, so a real disk's cold reads and syncs are not in them. At 10 GB the three rounds with a slow standby took minutes while the shard served. We did not find out whether that was the update or the former primary's return.
+`BenchmarkLargeShard` found nothing more that grows between 1 and 10 GB; the manual has its [figures](../docs/failover.md#how-long-it-takes). The files were in memory, so a real disk's cold reads and syncs are not in them. At 10 GB the three rounds with a slow standby took minutes while the shard served.
+
+| Suspect | Finding |
+| --- | --- |
+| The former primary's return | It took 10 to 18 s at 10 GB, on overloaded cores. |
+| The brake, or retries after conflicts with the other updates | At 1 GB, with as many conflicts as 10 GB has, the update took 8 to 11 s and was held for 3 s at most. |
+| **The update's plan** | The table had no statistics, so `k < 42700` counted as a third of it. Plain PostgreSQL with the same `work_mem` uses the index for a file of 1 GB, and reads all of one of 10 GB, where its bitmap would not fit. Each of those 1.2 million reads waits for the page guard. |
+
+The benchmark now gives both bounds. It has not been run at 10 GB since, so that cause rests on the plans alone.
 
 ## What is left
 
@@ -84,6 +92,8 @@ With the table of 781 MiB read at 50 MB/s, `sluice up` returned after 7.3 s on b
 On an overloaded machine, `TestBulkWriterWaitsForASlowStandby` once ended 273 MiB behind, where about 65 is usual. The whole write took under two seconds, early in a term. The pacer had to connect before its first look, so it now does that at the term's start. That this was the cause is a guess: a standby that gets no processor for a second is also let go.
 
 The test itself assumed that the node and the standby get a processor in time. It now writes on, up to 1.5 GB, until the lag is back under the same 160 MiB, which it never is beside a free writer.
+
+That no longer bounded the peak, so it became a test of its own, `TestBulkWriterThatGetsAheadIsHeldAgain`. The first test now allows 160 MiB at every step. Its writer adds 3 MB only when the node has just answered and the standby has moved within half a second, so whatever starves those two stops it too. It ends after 5 s of holds, not after an amount. On overloaded cores the peak was 67 to 84 MiB in four runs, and without the limit for replay both runs failed. A first version, with steps of 1 MB, could not fail there: the slowed standby kept up with it.
 
 ## A share for bulk writers, and a shorter queue
 

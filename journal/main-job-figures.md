@@ -2,7 +2,7 @@
 
 ## The question
 
-The beat, cheaper nodes and the gateway's shorter stalls had each been measured alone, and often beside a second cluster. What rate do they hold together? [Benchmarks](../docs/benchmarks.md#the-main-job-today) has the method. Each build ran its own client, and every check passed in every run, with nothing abandoned.
+The beat, cheaper nodes and the gateway's shorter stalls had each been measured alone, and often beside a second cluster. What rate do they hold together? [Benchmarks](earlier-figures.md#the-main-job-today) has the method. Each build ran its own client, and every check passed in every run, with nothing abandoned.
 
 ## Steps of 25 s
 
@@ -56,3 +56,16 @@ These gave the earlier figure of a little under 7,000, on another day, with the 
 | `--sessions 2500 --rate 7000`, 120 s: multi-shard p99, ms | 46; 43; 51 | 45; 52; 56 |
 | The same: single-shard p99, ms | 16; 15; 18 | 16; 18; 20 |
 | Then `--sessions 400`, 15 s: statements a second | 23,105; 25,799; 23,948 | 23,209; 21,972; 20,968 |
+
+## Beside Citus again
+
+A first search ran two clusters side by side, in steps of 20 s. The cells are multi-shard p99s in ms.
+
+| | Closed loop | Open loops |
+| --- | --- | --- |
+| Citus | 10,100 | 4,000: 44; 5,000: 34, 39; 6,000: 52 |
+| Citus, `commit_delay` 1500 | 10,300 | 4,000: 37; 5,000: 34, 76; 6,000: 70 |
+| 5634f6e | 16,900 | 7,000: 48; 8,000: 46, 52; 9,000: 66 |
+| 55ffa9f | 22,900 | 8,000: 328; 9,000: 59; 10,000: 61; 11,000: 112 |
+
+So Citus got no `commit_delay`, though that had made its 8-shard transfers 20% faster. I chose the [final runs'](../docs/benchmarks.md) rates from this table, which was a mistake: alone, on another host, Citus was 30% faster and held every one. The ten-minute run at 10,000 is in [ten-minutes](ten-minutes.md).

@@ -27,6 +27,8 @@ A copy that is cut short starts over, since its snapshot is gone. Keeping finish
 
 ## Seen
 
-One run on a crowded machine, with four unreplicated shards: a marketplace's schema with global and foreign keys, and pgbench's at scale 10, under 500 transactions a second. The 1.16 million rows of 20 tables took about a second, and the 229 statements of the schema 41 s. Writes were stopped for 0.5 s. Switching back stopped them for 4.7 s, since on the cluster each table's trigger is a DDL transaction. Creating those triggers ahead, and only replacing their function in the pause, should mend that. 10 GB has not been tried.
+One run on a crowded machine, with four unreplicated shards: a marketplace's schema with global and foreign keys, and pgbench's at scale 10, under 500 transactions a second. The 1.16 million rows of 20 tables took about a second, and the 229 statements of the schema 41 s. Writes were stopped for 0.5 s. Switching back stopped them for 4.7 s, since on the cluster each table's trigger is a DDL transaction. Creating those triggers ahead, and only replacing their function in the pause, should mend that.
+
+One table of 10 GB gave the [manual's figures](../docs/import.md). Its sum equalled the acknowledged updates after both switches.
 
 The first version read each key column from a map in a loop of its own, so the columns' arrays were in different orders. Only a table with a key of several columns showed it.

@@ -29,7 +29,9 @@ Those who want the saturated row still wait, for 20 s in these runs. Only fewer 
 
 ## Closed and open loops
 
-**Judging by turnarounds is not in the product**, nor the patience of 5 s, the grace after a failover and `--assume-open-loop` that came with it. With them, `TestAClosedLoopTooLargeToWaitIsRefusedSlowly` failed 152 of 720 runs on a crowded machine, at its 2,000 sessions: the gate refused up to five times too often, and those that it admitted waited for seconds. Without them it passed 960 of 960, at its earlier 1,000 sessions. The cause is not known. The figures below stand, and the code is [variants/turnarounds.patch](variants/turnarounds.patch), which applies to the commit that adds it.
+*When refusals begin and end has since been simplified: see [refusals](refusals.md).*
+
+**Judging by turnarounds is not in the product**. With it, and the patience of 5 s and the grace after a failover that came with it, `TestAClosedLoopTooLargeToWaitIsRefusedSlowly` failed 152 of 720 runs on a crowded machine, at its 2,000 sessions: the gate refused up to five times too often, and those that it admitted waited for seconds. Without them it passed 960 of 960, at its earlier 1,000 sessions. The cause is not known. The figures below stand, and the code is [variants/turnarounds.patch](variants/turnarounds.patch), which applies to the commit that adds it.
 
 The earlier verdict was that the two look the same from a gateway, so only the size of the crowd could decide. That refused a closed loop of 2,500 sessions 12,000 times a second, and was a second late for a step in load. But they differ until the open loop runs out of sessions: in a closed one, whoever was served is back at once.
 

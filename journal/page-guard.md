@@ -113,6 +113,30 @@ With the data inside the buffers, at 14,000 statements a second, the guard's cos
 
 **The aim is still missed beyond the buffers.** With data four times the buffers, the closed loop loses 24% where it lost 32%, and a statement at 7,000/s costs 12% more than unguarded. What is left has a flat profile: about eight system calls and two switches of process for each stopped call. Only a check within the backend would close the gap.
 
+### Runs that last
+
+`pgbench -i -s 10` makes about 40,000 stopped calls on PostgreSQL 15. `COPY` makes its own in bursts of 16, so it hardly ever had a run. These are single runs on three crowded cores, where the node's CPU time is steadier than the clock.
+
+| How the thread waits in a run | The load, s | The node's CPU, s | A scan of 16,400 pages, s |
+| --- | --- | --- | --- |
+| No guard | 1.7 to 1.8 | 0.4 | 0.09 |
+| As before: raw, for 150 µs | 5.6 to 7.0 | 2.7 to 3.2 | 0.75 to 0.83 |
+| Raw, for 1 ms or until Go's poller has work | 4.9 to 5.2 | 2.2 to 2.3 | 0.63 to 0.67 |
+| In an ordinary call, for 1 ms | 4.4 to 7.2 | 2.3 to 2.7 | 0.58 to 0.78 |
+| The same, for 5 ms | 3.0 to 4.9 | 1.4 to 2.1 | 0.36 to 0.50 |
+| [After handing its processor over](variants/guard-hands-its-processor-over.patch) | 4.4 to 6.0 | 2.8 to 3.2 | 0.89 to 0.98 |
+| Raw, until a periodic timer of 250 µs | 4.9 to 6.4 | 2.5 to 2.7 | 0.61 to 0.76 |
+| **In an ordinary call, until a periodic timer of 1 ms** | 4.1 to 4.2 | 2.1 to 2.2 | 0.42 to 0.51 |
+
+Each scan's time is the best of six. The last row ran in turns with the second, which then took 8.4 and 9.2 s.
+
+- A longer timeout was cheaper. We take it that one before the kernel's next tick sets the processor's timer twice, which a virtual machine pays dearly for.
+- The fastest way can leave the node's sockets unread until Go's monitor comes round. The periodic timer bounds that at 1 ms.
+- We expected the handing over to win, since it holds nothing up. It doubled the node's switches.
+- During a run, Go's poller does not watch the listener. The reader of the WAL also no longer reads an unfinished record anew at each call.
+- A run is now 32 calls of at most three processes, so that the main job seldom has one. With 8 MB of buffers for 100 MB of data, that job took 488, 538 and 690 µs a statement, against 509, 533 and 680 before.
+- A build that also kept the caller's `/proc/PID/fd` open took 750, 860 and 814 µs there, against 780, 709 and 802. That was dropped. None of this has been timed on an idle machine.
+
 ## What it does not see
 
 - PostgreSQL reads the page again after the guard, and another program could overwrite it in between. Closing that means writing into the backend's buffers, and the guard writes nothing.

@@ -35,3 +35,30 @@ With a primary and its PostgreSQL confined to one core beside 30, 100 or 250 spi
 ## On 20 machines
 
 After a zone's cut had healed, the spread moved primaries whose third member was still being rewound. Each new term broke that rewind, and seven members copied their shards instead. A primary now stays while a member rejoins.
+
+## Weak machines
+
+At [full size](full-size.md#what-bounds-it) the slowest machine bounded the cluster, while a third of its cores idled. The first three were only reasoned about.
+
+| Option | Why or why not |
+| --- | --- |
+| A weight for each machine, set or measured at its start | The worst machines were those whose hosts took their time, which changed from minute to minute. |
+| Always spread by measured power | Noise would move primaries on like machines, and each move ends exports. |
+| Move from any full machine to one with room | A hot shard's load follows it, and the building of an index would be ended on whichever machine finishes last. |
+| **Move from a full machine, and only to a clearly stronger one** | Chosen. Load gives the occasion, and only hardware the reason. |
+
+Power is the number of processors, times how fast the best of seven tries sorts 2,048 numbers, less the share that the host steals. The even spread counts a moved primary where it was, so the two plans cannot undo each other. Nor does it hand a loaded primary to a weaker machine that is busier.
+
+One run on 16 shards at 35,000 statements/s, where one of four machines had five of its eight cores, and soon lost time to its host too:
+
+| Primaries on that machine | Its power, against about 70,000 | Goodput | Refused each second |
+| --- | --- | --- | --- |
+| 4 | 39,000 | 31,000, rising to 35,000 | 2,100, falling to none |
+| 3 | 28,000 | 27,000 to 30,000 | 2,200 to 3,600 |
+| 2 | not noted | 35,000 | none |
+
+Nothing was refused around the first move. Each took 22 s from the decision, with up to 30 s of patience for exports, which cost 60,000 refusals the second time. So a relief now waits 1.5 s, as a slow primary does. The threshold was 88% then. Admission refuses before a machine is that full, so it is now 85%.
+
+**My wrong guess** was that a fifth more power shows other hardware. At full size, five primaries moved in ten minutes on ratios of 1.20 to 1.26. Two machines that had just been given one then counted as weak themselves: their power had fallen from 78,000 to 60,000, and from 74,000 to 67,000. Each move ended all four exports. So the ratio is now 1.4, and the test's machines lose power as they fill. One more move came during the bulk load, at 210 transactions a second, so the least rate is now 1,000 and not 100.
+
+In the next ten-minute run only one machine was named, at 37,000 to 43,000. Its primaries stayed all the same. Without `set_additive` checkouts wait 15 s for the hottest sellers, and those pass for long writers. That is not mended. So the gain is shown only in the run on 16 shards.

@@ -40,3 +40,9 @@ A row that is evicted and never fetched cannot be committed, but the transaction
 - A row that also changes partitions fires no trigger for `UPDATE`. Catching it would take one for every insert, or a `BEFORE` trigger, which makes every update lock its row first. So that is refused.
 - `NO ACTION` is checked before the rows arrive. It fails if another row of the same statement takes over the old key from another shard.
 - The rows of one owner arrive in one statement. A cycle of foreign keys between two owners' tables must be deferred.
+
+## Keeping the backend's plans
+
+Moving one row costs [eight times](global-keys.md#all-features-side-by-side) an update of another column. My guess was `session_replication_role`: each change of it drops all the backend's plans, and a move changes it four times. [A variant](variants/moves-keep-plans.patch) leaves it alone for tables without triggers, and forces generic plans. PostgreSQL's time for a move was 14.7 and 15.0 ms before, and 17.6 and 15.0 ms after, on crowded cores. So it was dropped.
+
+By `pg_stat_user_functions` the time is spread over a dozen functions, of which none has a fifth. A real gain needs fewer round trips, and statements that are not built anew for each move.

@@ -108,3 +108,43 @@ Citus 13.6 had four workers, and Sluice four shards of one. Both had PostgreSQL 
 At a load of about 10, `oltp_insert` with 8 clients made 2,637 and 2,597 against 8,576 and 10,074. An insert that brings its key made 4,544 against 7,952, so no way of drawing keys could close that gap alone.
 
 In single runs at scale 10, `pgbench -i` took 4.4 s against Citus's 0.9, and distributing 4.3 against 0.8. Without the page guard they took 1.4 and 2.4 s. Neither was improved.
+
+## A third pass
+
+`sluice.wrote` counted the work of the last second's transactions too, and so spared a migration little. DDL now has its backend flush those counts, and more of the searches ask it. The search for scaffolds matched every index's name against a regular expression, which took 0.9 of `reconcile`'s 7.4 ms at 130 partitions. The page guard [keeps up its runs](page-guard.md#runs-that-last). These were timed only together.
+
+The method is that of the section above, with three rounds of 2 s for each rate, at scale 3. **The machine's load was 225 to 300 on 32 cores,** so every time is several times that on an idle one. "Before" is 9eaa3ef9, and "after" c448a6bb.
+
+| | Citus | Before | After |
+| --- | --- | --- | --- |
+| `pgbench -i -s 10`, s | 3.1, 2.6, 3.3 | 11.1, 11.4, 5.9 | 7.8, 12.6, 6.9 |
+| Distributing its accounts, s | 2.3, 3.4, 4.2 | 12.2, 10.6, 10.5 | 10.2, 13.0, 7.9 |
+| 200 partitions, s; PostgreSQL took 0.4 to 1.2 | 8.4, 9.8, 9.6 | 50, 46, 51 | 31, 38, 29 |
+| `CREATE TABLE`, ms | 1, 2, 5 | 103, 118, 108 | 154, 219, 99 |
+| `ADD COLUMN`, ms | 9, 10, 8 | 166, 167, 192 | 218, 212, 149 |
+| `COMMENT`, ms | under 1 | 59, 100, 74 | 78, 90, 56 |
+| `DROP TABLE`, ms | 21, 45, 35 | 186, 203, 148 | 109, 154, 90 |
+
+Only the gains of partitions and `DROP TABLE` show in every round, and no target is met.
+
+| Transactions a second | Clients | Citus | After |
+| --- | --- | --- | --- |
+| TPC-B | 1 | 157, 144, 146 | 68, 38, 40 |
+| | 8 | 217, 216, 144 | 175, 94, 97 |
+| `pgbench -N` | 1 | 345, 217, 280 | 132, 78, 100 |
+| | 8 | 556, 430, 412 | 586, 304, 454 |
+| `pgbench -S` | 1 | 1018, 1632, 1523 | 401, 293, 470 |
+| | 8 | 1827, 1392, 1674 | 2916, 1808, 1906 |
+| `oltp_read_write` | 1 | 52, 39, 64 | 16, 9, 13 |
+| | 8 | 165, 133, 131 | 81, 40, 66 |
+| `oltp_insert` | 1 | 1516, 1293, 935 | 144, 131, 194 |
+| | 8 | 4734, 4296, 2701 | 763, 376, 536 |
+
+### Where the rest is
+
+| Work | Finding | What it would take |
+| --- | --- | --- |
+| One client's point read | 565 µs of CPU: 138 in gateways, 100 in meta nodes, 175 in shard nodes and 152 in PostgreSQL, with ten switches. | Fewer processes on the path. Nothing was changed. |
+| A serial insert, 8 clients | 1,670 µs, of which shard 0's PostgreSQL has 323 for all draws and a quarter of the rows. | The same. A free draw would leave most of the gap. |
+| Distributing a million rows | 12 s of CPU: 5.8 in PostgreSQL and 4.4 in shard nodes, which judge each page and decode the WAL. Sluice also deletes the rows that have left. | No single change. |
+| A partition | About ten round trips. Shard 0 asks for some 170 files' lengths, and the others for 90. The gateway derives its whole catalog three times. | Running the other shards beside shard 0's description, and a catalog that is derived in parts. |

@@ -61,6 +61,8 @@ Not built: letting a statement that must wait do so only for its own tables.
 
 The halves delete [complementary ranges](bugs/enum-cast-loses-rows.md), [without running users' code](bugs/deletion-never-ends.md), until one snapshot of each table finds no stray. The figures in this entry are from before that last pass was added.
 
+A child of shard 0 at first deleted its copies of plain tables in the same way. In a run of `sluice verify` on overloaded cores, one of 110 MB made the child's deletion take 33 s where the parent's took 11, and a `TRUNCATE` that waited for it broke the check for hangs. The child now truncates them, which also gives their space back. A table with a partial or expression index is still deleted from: PostgreSQL would make that index anew, and folds its expressions' constants even for no rows.
+
 ## What else had to know
 
 | Trap | Answer |

@@ -83,7 +83,7 @@ In the long run the primary's kill was not among the 14 worst stalls, so it was 
 | The four seconds of that kill | 1.6 s worth |
 | Each 20 s from 220 s on | 2.8 to 9.2% |
 
-The later stalls came on all shards at once, with `link` as the longest wait of nine in ten, and 3.7 cores idle. That is how a stalled gateway shows. The survivor needs about one core, which is where it [keeps trying one thread in place of two](seats.md). That is a guess. [A patch](variants/keep-second-thread.patch) for f8b9027b makes no such try while the machine has room. It has had no trial on a quiet machine, and so is not applied.
+The later stalls came on all shards at once, with `link` as the longest wait of nine in ten, and 3.7 cores idle. That is how a stalled gateway shows. The survivor needs about one core, which is where it [keeps trying one thread in place of two](seats.md). That is a guess. [A patch](variants/keep-second-thread.patch) for f8b9027b makes no such try while the machine has room. It was never applied: [two threads were too few as well](ten-minutes.md).
 
 Each of the 1,250 logins reads the catalog's version on shard 0, unless it can share a read. I took that query for one that is planned each time, and split it so that it could not be. A login's time on the shard was 926, 876 and 990 µs before, and 891, 1,037 and 1,184 after, so that was dropped.
 

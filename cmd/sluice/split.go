@@ -24,6 +24,8 @@ If the command is interrupted, run it again to finish, or with --abandon.`,
 		Args: cobra.ExactArgs(1),
 	}
 	abandon := cmd.Flags().Bool("abandon", false, "give up a split of this shard that has not committed")
+	// It lets a cluster grow at once, and is off because that cannot be undone. Use it if the application
+	// can do without all that the refusal lists. See journal/bugs/first-split-breaks-trigger.md.
 	force := cmd.Flags().Bool("force", false, "split a cluster of one shard although some of its code or views may then be refused")
 	return withTarget(cmd, func(ctx context.Context, t target, args []string) error {
 		shard, err := strconv.Atoi(args[0])

@@ -49,6 +49,7 @@ func (c *Catalog) useRelation(u *Usage, how use) {
 	}
 	if written {
 		c.useWritten(u, r, how.kinds)
+		c.useForeignKeys(u, how)
 	}
 }
 
@@ -132,8 +133,18 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 	if u.named != r && kinds&(Insert|Update) != 0 {
 		c.useDefaults(u, r)
 	}
-	for _, k := range r.ForeignKeys {
-		u.Footprint.Add(Footprint{k.Parent: Refers})
+}
+
+// useForeignKeys covers the checks and actions that a write sets off in parents and children.
+func (c *Catalog) useForeignKeys(u *Usage, how use) {
+	r, kinds := how.relation, how.kinds
+	if kinds != Delete {
+		for _, k := range r.ForeignKeys {
+			u.Footprint.Add(Footprint{k.Parent: Refers})
+		}
+	}
+	if keepsKeys := how.touch&(Removes|Rekeys) == 0; keepsKeys {
+		kinds &^= Update
 	}
 	for _, other := range c.relations {
 		switch {
@@ -142,7 +153,7 @@ func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 			touch := c.cascadeTouch(other, r, kinds)
 			u.setOff(Footprint{other.OID: touch})
 			c.useRelation(u, use{relation: other, touch: touch, kinds: Update | Delete})
-		case kinds != Insert && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
+		case kinds&^Insert != 0 && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	_ "embed"
 	"os"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 // alwaysCall makes a call of every statement on a table, wherever code may call at all. It gains nothing but
 // that tests run all stored code through calls, and so is on only for them. See journal/calling-back.md.
 var alwaysCall = os.Getenv("SLUICE_ALWAYS_CALL") != ""
+
+const voidOID = 2278
 
 // addCalls gives calls to some of the functions that need them, and reports whether there were any.
 // It begins with those that call no other such function, since their callers may then need none.
@@ -123,7 +126,7 @@ func (c *Catalog) addCall(f *Function, site int) bool {
 	if _, known := c.resultTypes(f); !known && site == len(layout.Sites)-1 {
 		return false
 	}
-	bound, ok := layout.Bind(site, c.prover.Names(c, f, code))
+	bound, ok := layout.Bind(site, f.ReturnsSet || f.Result == voidOID, c.prover.Names(c, f, code))
 	if ok && f.calls == nil {
 		f.calls = map[int]routine.Bound{}
 	}
@@ -179,18 +182,11 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 	for _, i := range f.callSites() {
 		site := f.layout().Sites[i].Code
 		far := c.usage(site, f, nil)
-		u.Add(Effects{
-			Calls: true, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
-			Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
-			Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
-		})
+		u.Add(callingEffects(f, far))
 		u.Rows = true
 		u.Footprint.Add(c.calledFootprint(far))
 		if far.Sets != nil || far.SetsConstraints {
 			u.unfit = "may change a setting in a statement that uses other shards"
-		}
-		if f.layout().Sites[i].Opens && site.Dynamic == "" && (far.Stores || far.WritesRows(far.Footprint)) {
-			u.unfit = "opens a cursor that writes, and uses other shards"
 		}
 		for _, g := range c.calledBy(site) {
 			if g.Reach == Unknown {
@@ -198,10 +194,32 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 			}
 		}
 	}
+	catches := u.Calls && (f.layout == nil || f.layout() == nil || f.layout().Catches())
+	draws := u.Draws && slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Builtin() && g.Draws })
+	u.AwaitsCalls = u.AwaitsCalls || catches || draws
 	if u.Calls && u.SetsConstraints {
 		u.unfit = "runs SET CONSTRAINTS, and uses rows of other shards"
 	}
 }
+
+func callingEffects(f *Function, far Usage) Effects {
+	return Effects{
+		Calls: true, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
+		Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
+		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
+	}
+}
+
+// AsCall returns what a function amounts to for a statement that has the gateway run it.
+func (c *Catalog) AsCall(f *Function) *Function {
+	far, called := Usage{Effects: f.Effects, Footprint: f.Footprint}, *f
+	called.Reach, called.Effects, called.Footprint = Anywhere, callingEffects(f, far), c.calledFootprint(far)
+	called.Code, called.Rereads = true, f.Rereads
+	return &called
+}
+
+// ReturnsVoid reports whether f has no result.
+func (f *Function) ReturnsVoid() bool { return f.Result == voidOID }
 
 func (c *Catalog) calledFootprint(far Usage) Footprint {
 	called := Footprint{}
@@ -227,8 +245,17 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 		return
 	}
 	results, _ := c.resultTypes(f)
+	var announced []string
+	if f.OID == 0 { // a DO block
+		common := c.CarriedSettings()
+		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
+	}
+	defers := func(r *Relation) bool {
+		return slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.Deferrable })
+	}
 	code := f.layout().With(routine.Calling{
-		Sites: f.calls, Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet,
+		Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], defers),
+		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
 	if code.Text() != f.whole.Text() {
@@ -236,7 +263,19 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 	}
 }
 
-// carriedSettings returns those that a call takes along, since some code may have changed them.
+// carried lists the settings of PostgreSQL that any role may change, less those that travel by other means or hold for a whole transaction.
+//
+//go:embed carried.txt
+var carried string
+
+func isCarried(setting string) bool {
+	isOurs := strings.HasPrefix(setting, "sluice.") || strings.HasPrefix(setting, "sluice_")
+	return strings.Contains(setting, ".") && !isOurs || slices.Contains(strings.Fields(carried), strings.ToLower(setting))
+}
+
+// CarriedSettings returns those that a call takes along, since some function may have changed them.
+func (c *Catalog) CarriedSettings() []string { return c.carriedSettings() }
+
 func (c *Catalog) carriedSettings(more ...*Function) (names []string) {
 	for _, f := range slices.Concat(c.functions, more) {
 		names = append(names, f.Clauses...)
@@ -245,14 +284,11 @@ func (c *Catalog) carriedSettings(more ...*Function) (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return slices.Contains([]string{"", "search_path", "role", "session_authorization", "statement_timeout"}, name) || strings.Contains(name, "transaction_")
-	})
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !isCarried(name) })
 }
 
 // resultTypes returns those that an SQL function's last statement must give. It reports false if only a call can tell them.
 func (c *Catalog) resultTypes(f *Function) (names []string, known bool) {
-	const voidOID = 2278
 	sites := f.layout().Sites
 	if f.Language != "sql" || f.Result == voidOID || len(sites) == 0 {
 		return nil, true
@@ -314,7 +350,7 @@ func (c *Catalog) CallsRowByRow(tables []uint32) bool {
 // WantedCues returns those that keep a table's triggers in order across shards.
 func (c *Catalog) WantedCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
-		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() || r.Partitioned {
+		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !t.Deferrable || r.Partitioned {
 			continue
 		}
 		if cues.After |= t.On &^ Truncate; t.Before {

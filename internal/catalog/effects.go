@@ -62,6 +62,8 @@ type Effects struct {
 	SetsConstraints bool
 	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
 	Calls, CallsSteadily bool
+	// AwaitsCalls says that it could tell if an insert that it has called for ran later: by a handler, or by a sequence.
+	AwaitsCalls bool
 	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
 	Defers, CallsDefer bool
 }
@@ -97,6 +99,7 @@ func (e *Effects) Add(other Effects) {
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
 	e.Calls = e.Calls || other.Calls
 	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
+	e.AwaitsCalls = e.AwaitsCalls || other.AwaitsCalls
 	e.Defers = e.Defers || other.Defers
 	e.CallsDefer = e.CallsDefer || other.CallsDefer
 }
@@ -157,17 +160,6 @@ func AddSettings(have, more []Setting) []Setting {
 		}
 	}
 	return have
-}
-
-// ChangedSince returns a relation among these whose rows a snapshot from the time of an older catalog may not show, or nil.
-func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
-	for _, oid := range relations {
-		then, now := old.RelationByOID(oid), c.RelationByOID(oid)
-		if now != nil && (then == nil || then.Fingerprint != now.Fingerprint || !slices.Equal(then.heirs, now.heirs)) {
-			return now
-		}
-	}
-	return nil
 }
 
 // ChangesCode reports whether a function of an older catalog may now do other things, or has to run elsewhere.

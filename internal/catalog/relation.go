@@ -52,6 +52,8 @@ type Relation struct {
 	Definition   string
 	Materialized bool
 	Partitioned  bool
+	// Bounded marks a partition other than the default one.
+	Bounded bool
 	// PartitionKey has the columns that decide a row's partition.
 	PartitionKey []string
 	// Owner is the role whose rights a view reads its tables with, unless it is security_invoker. A materialized view has one too.

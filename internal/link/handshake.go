@@ -23,8 +23,8 @@ import (
 // Version is the newest format of what nodes send each other and store, and OldestVersion the oldest that this program
 // can still work with. A link has the lower Version of its two ends. internal/shardwire/testdata has samples of each.
 const (
-	Version       = 6
-	OldestVersion = 6
+	Version       = 7
+	OldestVersion = 7
 )
 
 const (

@@ -65,6 +65,7 @@ type node struct {
 	fitness
 	upkeep    upkeep
 	parenting parenting
+	meter     placement.Meter
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
 	// shipper is set while this member serves and has an archive.

@@ -54,7 +54,7 @@ const (
 	Behind
 	// Outdated means that a Renewable Request has read a table under a snapshot from before its last lock. No rows were sent, and a branch is unharmed.
 	Outdated
-	// StaleSchema means that the schema version differs, and that nothing ran or all was undone. A branch is unharmed.
+	// StaleSchema means that the schema version differs, and that nothing ran or all was undone. A branch is unharmed, unless it was to prepare.
 	StaleSchema
 	// SchemaChanged means that the version changed while a statement was starting, and that it could not be undone.
 	SchemaChanged
@@ -81,7 +81,13 @@ const (
 // Ends reports whether a Done with this Failure is the last message on its stream, after a Request that
 // said then. A Prepare that succeeds without Joins ends its stream too.
 func (f Failure) Ends(then Then) bool {
-	return f > StaleSchema || then == Release || f != Behind && (then == Commit || then == Prepare && f != None)
+	switch {
+	case f > StaleSchema || then == Release:
+		return true
+	case then == Commit:
+		return f != Behind && f != StaleSchema
+	}
+	return then == Prepare && f != Behind && f != None
 }
 
 // Done ends the answer to a Request.

@@ -75,6 +75,21 @@ func (s Settings) Lookup(wanted string) (string, bool) {
 	return "", false
 }
 
+// With returns the list with one setting added or replaced.
+func (s Settings) With(name, value string) Settings {
+	before, rest := "", string(s)
+	for rest != "" {
+		parts := strings.SplitN(rest, "\x00", 3)
+		if parts[0] > name {
+			break
+		}
+		if rest = parts[2]; parts[0] != name {
+			before += parts[0] + "\x00" + parts[1] + "\x00"
+		}
+	}
+	return Settings(before + name + "\x00" + value + "\x00" + rest)
+}
+
 // Times says when the transaction began and when the statement arrived, in Unix microseconds.
 type Times struct {
 	Transaction, Statement uint64

@@ -5,10 +5,12 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | Patch | Applies to | Figures in |
 | --- | --- | --- |
 | [reads-always-import](reads-always-import.patch), [reads-unbatched](reads-unbatched.patch) | da2364b | [lanes](../lanes.md) |
+| [moves-keep-plans](moves-keep-plans.patch) | 809b2c62 | [relocation](../relocation.md#keeping-the-backends-plans) |
 | [hot-seller](hot-seller.patch), a load and no design | 0371d70b | [additive](../additive.md), [backlogs](../backlogs.md) |
 | [wait-for-all-commits](wait-for-all-commits.patch), [wait-for-own-keys-only](wait-for-own-keys-only.patch), [marks-on-own-connection](marks-on-own-connection.patch) | da2364b | [snapshots](../snapshots.md) |
 | [guard-stays-on-the-backends-core](guard-stays-on-the-backends-core.patch) | b84a89f | [page-guard](../page-guard.md) |
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
+| [far-epochs](far-epochs.patch), four variants in turn | ed59babb | [epochs](../epochs.md#on-a-slow-network) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
 | [no-outcome-rows](no-outcome-rows.patch) | e21a1ec | [commit](../commit.md) |
 | [prepare-with-statements](prepare-with-statements.patch) | 949a3d8 | [commit](../commit.md) |
@@ -22,8 +24,11 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [contention](contention.patch) | bdc032d | [contention](../contention.md) |
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [node-turns](node-turns.patch) | 84de53f0 | [node-cost](../node-cost.md) |
+| [keep-second-thread](keep-second-thread.patch) | f8b9027b | [ten-minutes](../ten-minutes.md) |
+| [ten-minutes-turns](ten-minutes-turns.patch) | 86e2b0c0 | [ten-minutes](../ten-minutes.md) |
 | [queues-first-turns](queues-first-turns.patch) | 2b1ecfd2 | [queues](../queues.md) |
 | [queues-second-turns](queues-second-turns.patch) | c875b12f | [queues](../queues.md) |
+| [beat-switches](beat-switches.patch) | e56e4ca3 | [cheaper-statements](../cheaper-statements.md) |
 | [gateway-turns](gateway-turns.patch) | 44b7a1a | [seats](../seats.md), [keyed-path](../keyed-path.md) |
 | [hot-rows](hot-rows.patch) | 3a171f4 | [hot-rows](../hot-rows.md) |
 | [attempt-switches](attempt-switches.patch) | 020e8b5 | [attempt](../attempt.md) |

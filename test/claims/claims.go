@@ -83,8 +83,8 @@ func (a *Auditor) plan(conn *pgconn.PgConn, sql string) *plan.Query {
 		return nil
 	}
 	query, _ := p.Statement.(*plan.Query)
-	// Only the session's own catalog shows its temporary tables and uncommitted DDL. Each call of stored code makes a claim of its own.
-	if query == nil || query.Calls || conn.TxStatus() == 'T' && a.ask(conn, changesSchema) != nil {
+	// Only the session's own catalog shows its temporary tables and uncommitted DDL.
+	if query == nil || conn.TxStatus() == 'T' && a.ask(conn, changesSchema) != nil {
 		return nil
 	}
 	return query
@@ -120,6 +120,10 @@ func (a *Auditor) check(query *plan.Query, locks []Lock) (err error) {
 	}
 	var read shardwire.Tables
 	for _, lock := range locks {
+		// Each call makes a claim of its own, as a client's statement would. What is left must be the statement's.
+		if query.Calls && (lock.Table == "" || query.Called.Meets(a.root(lock))) {
+			continue
+		}
 		if query.Effect == shardwire.Reads && lock.Mode != "AccessShareLock" {
 			fail(lock, "is more than a read takes")
 		}

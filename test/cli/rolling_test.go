@@ -20,6 +20,8 @@ import (
 
 var long = flag.Bool("long", false, "also change a cluster under a sale, which takes two minutes")
 
+var timed = flag.Bool("timed", false, "fail if the restarts take over 90 s; for a quiet machine")
+
 // The sale checks every answer, and at its end every acknowledged order.
 func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 	if !*long {
@@ -47,6 +49,9 @@ func restartDuringSale(t *testing.T, c *testcluster.Cluster, length time.Duratio
 
 	if len(ended) > 0 {
 		missing = errors.New("the sale ended before the restarts did")
+	}
+	if *timed {
+		testcluster.Check(t, missing)
 	}
 	report := <-ended
 	if t.Log(report); !sale.ProcessState.Success() {
@@ -93,7 +98,7 @@ func switchAway(t *testing.T, c *testcluster.Cluster, shard int) {
 // timeSwitches writes to both shards without pause, and logs the longest wait in each of 20 switches.
 func timeSwitches(t *testing.T, c *testcluster.Cluster) {
 	conn := c.Connect(t, 0)
-	if _, err := conn.Exec(t.Context(), `CREATE TABLE probe (k int PRIMARY KEY, n int); SELECT create_distributed_table('probe', 'k');
+	if _, err := conn.Exec(t.Context(), `DROP TABLE IF EXISTS probe; CREATE TABLE probe (k int PRIMARY KEY, n int); SELECT create_distributed_table('probe', 'k');
 		INSERT INTO probe SELECT k, 0 FROM generate_series(1, 16) k`); err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"io"
-	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,21 +15,8 @@ func TestAReaderPassesAnUndecidedCommitThroughItsGateway(t *testing.T) {
 	keys := createItems(t, writer.Conn, "items")
 	const count = "SELECT count(*) FROM items WHERE k = %d"
 	reader.Want("0", count, keys[1][0])
-	participant := cluster.Primary(t, 1).HTTPAddr
-	isZero := func(metric string) bool {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+participant+"/metrics", nil)
-		testcluster.Check(t, err)
-		response, err := http.DefaultClient.Do(request)
-		testcluster.Check(t, err)
-		defer response.Body.Close()
-		page, err := io.ReadAll(response.Body)
-		testcluster.Check(t, err)
-		_, value, found := strings.Cut(string(page), "\n"+metric+" ")
-		if !found {
-			t.Fatalf("there is no metric %s", metric)
-		}
-		return strings.HasPrefix(value, "0\n")
-	}
+	participant := cluster.Primary(t, 1)
+	isZero := func(metric string) bool { return testcluster.Metric(t, participant, metric) == 0 }
 	signalMetas := func(signal syscall.Signal) {
 		for _, n := range cluster.Nodes() {
 			if strings.HasPrefix(n.Name, "meta") {

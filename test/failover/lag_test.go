@@ -42,12 +42,44 @@ func TestFailoverBesideALaggardTakesNoCopy(t *testing.T) {
 	s.check()
 }
 
-// One standby replays for a twentieth of the time, so beside a free writer its lag would only grow. A writer may get
-// ahead while the machine leaves the node or the standby no time, and must then be held until the standby has gained again.
+// One standby replays for a sixtieth of the time, so beside a free writer its lag would only grow. The writer takes a step only
+// when the node has just answered and the standby has lately moved, so a busy machine slows all three, and the bound always holds.
 func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
+	const allowed, most = 160 << 20, 600 << 20
+	const heldEnough = 5 // seconds
+	s := newScene(t)
+	postgres, slow := directly(t, s.primary), directly(t, s.second)
+	held := func() float64 { return testcluster.Metric(t, s.primary, "sluice_member_paced_seconds_total") }
+	logged := func() int { return postgres.Int("SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint") }
+	restore := slowDown(t, 300*time.Millisecond, processes(s.second, "startup"))
+	postgres.Run("BEGIN")
+	start, heldBefore := logged(), held()
+	end, replayed, peak, movedAt := start, 0, 0, time.Now()
+	for end < start+most && peak <= allowed && held() < heldBefore+heldEnough {
+		postgres.Run(fill, 3)
+		end = logged()
+		testcluster.Eventually(t, "the standby to move", func() bool {
+			if now := slow.Int("SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint"); now > replayed {
+				replayed, movedAt = now, time.Now()
+			}
+			peak = max(peak, end-replayed)
+			return end-replayed < 16<<20 || time.Since(movedAt) < 500*time.Millisecond // the log's end may not have been sent
+		})
+	}
+	t.Logf("%d MiB written, %.1f s held, at most %d MiB behind", (end-start)>>20, held()-heldBefore, peak>>20)
+	postgres.Run("COMMIT")
+	restore()
+	if peak > allowed {
+		t.Error("the writer was not held")
+	}
+	s.check()
+}
+
+// A long statement may get ahead while the machine leaves the node or the standby no time, and must then be held until the standby has gained again.
+func TestBulkWriterThatGetsAheadIsHeldAgain(t *testing.T) {
 	s := newScene(t)
 	postgres, slow, replay := directly(t, s.primary), directly(t, s.second), processes(s.second, "startup")
-	restore := slowDown(t, replay)
+	restore := slowDown(t, 100*time.Millisecond, replay)
 	const allowed, most = 160, 1500 // MiB
 	postgres.Run("BEGIN")
 	postgres.Run(fill, 200)
@@ -65,14 +97,14 @@ func TestBulkWriterWaitsForASlowStandby(t *testing.T) {
 	s.check()
 }
 
-// slowDown lets processes run for a twentieth of the time.
-func slowDown(t testing.TB, pids []int) (restore func()) {
+// slowDown lets processes run for 5 ms after each pause.
+func slowDown(t testing.TB, pause time.Duration, pids []int) (restore func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var slowing sync.WaitGroup
 	slowing.Go(func() {
 		for ctx.Err() == nil {
 			_ = local.Signal(syscall.SIGSTOP, pids...)
-			alarm.Sleep(ctx, 100*time.Millisecond)
+			alarm.Sleep(ctx, pause)
 			_ = local.Signal(syscall.SIGCONT, pids...)
 			alarm.Sleep(ctx, 5*time.Millisecond)
 		}

@@ -110,6 +110,12 @@ func TestOnlyRolesWithReplicationUseSlots(t *testing.T) {
 		"TABLE sluice.feed_log", "TABLE sluice.feed_rows", "SELECT pg_sluice.read_changes('{}')", "SELECT pg_sluice.capture('I', 1, 1)",
 		"CREATE ROLE accomplice REPLICATION", "CREATE PUBLICATION q FOR ALL TABLES", "CREATE PUBLICATION q FOR TABLES IN SCHEMA public")
 	s.Run("ALTER ROLE reader REPLICATION")
+	s.Run("CREATE ROLE other LOGIN REPLICATION")
+	s.Run("GRANT other TO reader WITH ADMIN OPTION")
+	own := testcluster.Dial(t, dsn.String())
+	own.Fails("42501", "ALTER ROLE other PASSWORD 'known'", "ALTER ROLE sluice PASSWORD 'known'")
+	own.Run("ALTER ROLE reader PASSWORD 'x'")
+	s.RunEach("ALTER ROLE other PASSWORD 'y'", "DROP ROLE other")
 	s.Want("t", "SELECT rolreplication FROM pg_roles WHERE rolname = 'reader'")
 	c := dial(t, dsn.String())
 	c.Run("CREATE_REPLICATION_SLOT passing TEMPORARY LOGICAL pgoutput")

@@ -26,3 +26,23 @@ func TestActionsThatDifferFromPostgres(t *testing.T) {
 	s.Run("CREATE OR REPLACE TRIGGER nested AFTER DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION nested()")
 	s.Want("0", "DELETE FROM users; SELECT count(*) FROM tickets")
 }
+
+func TestAnActionLendsNoTriggerTheOwnersRole(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	if s.Run("SHOW server_version_num") >= "180000" {
+		t.Skip("PostgreSQL 18 fires those triggers as the owner")
+	}
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE posts (k int, author int REFERENCES users ON DELETE CASCADE)",
+		"SELECT create_distributed_table('posts', 'k')", "INSERT INTO users VALUES (1); INSERT INTO posts SELECT generate_series(1, 8), 1",
+		"CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', pg_has_role('sluice', 'USAGE'); RETURN old; END $$",
+		"CREATE TRIGGER later AFTER DELETE ON posts FOR EACH ROW EXECUTE FUNCTION tell()",
+		"CREATE ROLE remover; GRANT remover TO sluice; GRANT ALL ON users TO remover")
+	const remove = "SET LOCAL ROLE remover; DELETE FROM users"
+	s.Fails("0A000", remove)
+	s.Run("GRANT ALL ON posts TO remover; ALTER TABLE posts ENABLE ROW LEVEL SECURITY")
+	s.Fails("0A000", remove)
+	s.Run("ALTER TABLE posts DISABLE ROW LEVEL SECURITY; CREATE TRIGGER sooner BEFORE DELETE ON posts FOR EACH ROW EXECUTE FUNCTION tell()")
+	s.Fails("0A000", remove)
+	s.RunEach("DROP TRIGGER sooner ON posts", remove)
+	s.Want("0", "SELECT count(*) FROM posts")
+}

@@ -97,7 +97,7 @@ func TestAForeignKeyGivesNoRoleNewRights(t *testing.T) {
 		// The planner evaluates this whenever it looks at the table.
 		`CREATE FUNCTION trap() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN IF current_user = 'postgres' THEN RAISE 'superuser'; END IF; RETURN 0; END$$`,
 		"CREATE INDEX ON members (visits) WHERE visits > trap()", "CREATE INDEX ON passes (gate) WHERE gate > trap()",
-		"CREATE TRIGGER tell AFTER DELETE ON passes FOR EACH ROW EXECUTE FUNCTION tell()", "INSERT INTO members VALUES (1, NULL, 1)",
+		"CREATE TRIGGER tell BEFORE DELETE ON passes FOR EACH ROW EXECUTE FUNCTION tell()", "INSERT INTO members VALUES (1, NULL, 1)",
 		"SET ROLE clerk", "SET search_path = own, public", "INSERT INTO passes VALUES (2, 1)")
 	fails := func(sql, code string) pgconn.PgError {
 		_, err := s.Try("%s", sql)
@@ -108,6 +108,12 @@ func TestAForeignKeyGivesNoRoleNewRights(t *testing.T) {
 	}
 	if e := fails("DELETE FROM members", "P0001"); e.Message != "as keeper with right" {
 		t.Errorf("the trigger ran %s", e.Message)
+	}
+	s.Run("RESET ROLE; CREATE OR REPLACE TRIGGER tell AFTER DELETE ON passes FOR EACH ROW EXECUTE FUNCTION tell(); SET ROLE clerk")
+	if s.Run("SHOW server_version_num") < "180000" { // which would fire it as the clerk
+		s.Fails("0A000", "DELETE FROM members")
+	} else if e := fails("DELETE FROM members", "P0001"); e.Message != "as keeper with right" {
+		t.Errorf("the later trigger ran %s", e.Message)
 	}
 	s.RunEach("RESET ROLE", "DROP FUNCTION trap CASCADE")
 	s.Fails("0A000", "ALTER TABLE members FORCE ROW LEVEL SECURITY")

@@ -98,6 +98,7 @@ func TestALookupAsksTwoShards(t *testing.T) {
 		"SELECT * FROM members WHERE id = 1", "SELECT count(*) FROM members a JOIN members b USING (club) WHERE a.email = 'A'",
 		"UPDATE members SET visits = 1 WHERE id = 1", "DELETE FROM members WHERE email = 'a'",
 	} {
+		s.Run("SELECT FROM members WHERE club = %d", s.clubOn(1)) // the shard that the session last used must not matter
 		lines, _, err := s.Rows("EXPLAIN " + statement)
 		if plan := strings.Join(lines, "\n"); err != nil || !steps.MatchString(plan) {
 			t.Errorf("%s: %v\n%s", statement, err, plan)

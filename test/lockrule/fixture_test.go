@@ -37,6 +37,8 @@ type fixture struct {
 	holder, locker, watcher testcluster.Session
 	// waits reports whether the locker is waiting for a lock.
 	waits func() bool
+	// listsAllWaits says that it misses none.
+	listsAllWaits bool
 	// described are the actions that the locker has run since the schema last changed.
 	described []*action
 }
@@ -87,6 +89,7 @@ func onCluster(t *testing.T, c *testcluster.Cluster, p placement, number int) *f
 // onPostgres makes the fixture of a plain server.
 func onPostgres(t *testing.T, dsn string) *fixture {
 	f := &fixture{names: namesFor(0, 1, 2), holder: testcluster.Dial(t, dsn), locker: testcluster.Dial(t, dsn), watcher: testcluster.Dial(t, dsn)}
+	f.listsAllWaits = true
 	f.waits = func() bool { return f.watcher.Run("SELECT pg_blocking_pids(%d)", f.locker.PgConn().PID()) != "{}" }
 	f.watcher.Run("%s", f.names.Replace(sharedSchema+schema))
 	return f

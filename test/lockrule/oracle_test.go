@@ -104,15 +104,11 @@ func (o *oracle) accepted(s scenario, got outcome) []transcript {
 	return all
 }
 
-// staleSchema is what a statement that comes with its COMMIT can get if any DDL is landing just then. That is no matter of locks.
-const staleSchema = "the schema has changed (SQLSTATE 40001)"
-
 // judge returns what is wrong with an outcome, or nil.
 func (o *oracle) judge(s scenario, got outcome, failover bool) error {
 	holder, locker := got.holder, got.locker
 	switch {
 	case holder.err == nil, holder.code == restart && (failover || o.mayRestartHolder(s)):
-	case holder.code == restart && s.locker.ddl && s.order != beforeLock && strings.HasSuffix(holder.err.Error(), staleSchema):
 	case holder.code == lostSessionLock && failover && s.holder.release != "":
 	default:
 		return fmt.Errorf("the holder failed: %w", holder.err)

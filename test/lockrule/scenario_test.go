@@ -207,13 +207,14 @@ func (f *fixture) play(s scenario, ending string, reach func(moment)) outcome {
 	return outcome{*holder, *locker, waited}
 }
 
-// comesToWait reports whether the locker waits for a lock before it is done. A wrong yes only makes the oracle accept more orders.
+// comesToWait reports whether the locker waits for a lock before it is done. On a cluster a wrong yes only makes
+// the oracle accept more orders. On PostgreSQL it would invent a conflict.
 func (f *fixture) comesToWait(locker *action, done <-chan struct{}) bool {
 	patience := 2 * time.Second
 	if locker.release != "" { // sluice.lock_waits does not list a session's lock under the session's id
 		patience = 100 * time.Millisecond
 	}
-	for began := time.Now(); time.Since(began) < patience; {
+	for began := time.Now(); f.listsAllWaits || time.Since(began) < patience; {
 		select {
 		case <-done:
 			return false

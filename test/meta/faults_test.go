@@ -223,7 +223,9 @@ func TestOneOfTwoNodesThatWereDownReturns(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	stopped := c.writes.Load() == before
 	c.heal()
-	testcluster.KnownBug(t, "restart-needs-all-three", stopped)
+	if !stopped {
+		t.Error("two nodes served, of which one may have an old disk")
+	}
 }
 
 // Ids expire by ticks.

@@ -96,6 +96,11 @@ func TestBlocks(t *testing.T) {
 	s.RunEach(migration, migration, "INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a'), (4, 'a')",
 		"CREATE TABLE plain (n int)", "DO $$ BEGIN INSERT INTO plain VALUES (1); END $$")
 	s.Want("1", "TABLE plain")
+	for _, block := range []string{"DO $$ BEGIN DELETE FROM t; END $$", "DO $$ BEGIN EXECUTE 'DELETE FROM ' || 't'; END $$"} {
+		s.RunEach("BEGIN", block)
+		s.Want("0", "SELECT count(*) FROM t")
+		s.RunEach("ROLLBACK")
+	}
 	s.refuses("DO $$ BEGIN IF EXISTS (SELECT FROM t) THEN DROP TABLE t; END IF; END $$",
 		"DO $$ BEGIN CREATE TABLE x AS SELECT * FROM t; END $$")
 	// Every shard must have shard 0's name, or the drop fails there.

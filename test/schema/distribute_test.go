@@ -269,6 +269,10 @@ func TestFunctionsAndTriggers(t *testing.T) {
 	s.refuses("UPDATE account SET balance = 0", "INSERT INTO audit SELECT generate_series(1, 10)",
 		"CREATE TRIGGER whole AFTER DELETE ON account EXECUTE FUNCTION log()")
 	s.placed("audit", "k", 10)
+
+	s.RunEach("DROP TRIGGER shift ON audit", "CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (26 - NEW.k); RETURN NEW; END $$",
+		"CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account DEFERRABLE FOR EACH ROW EXECUTE FUNCTION later()", "INSERT INTO account SELECT generate_series(11, 15), 0")
+	s.placed("audit", "k", 15)
 }
 
 // Every row has its parent, so PostgreSQL would report no violation.

@@ -62,6 +62,8 @@ func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 		}
 	}
 	testcluster.Check(t, cluster.Kill("shard-1-a", "shard-2-a")) // any of them could describe a statement
+	// For ten seconds a session can still begin. It can use what needs no shard.
+	late := connect(t, 0)
 	for _, lines := range [][]string{
 		{"Q select k, count(*) from stranded group by k order by 2"},
 		{"P - select k + 1 from stranded", "S"},
@@ -72,8 +74,7 @@ func TestRetryTimeoutBoundsEveryWait(t *testing.T) {
 		w.send(lines...)
 		w.expect(restart, "Z I")
 	}
-	// A session can still begin, and use what needs no shard.
-	connect(t, 0).Run("begin; select * from sluice.stats; commit")
+	late.Run("begin; select * from sluice.stats; commit")
 }
 
 // A replay that cannot repeat a reply that the client has must end in a restart, with the protocol in step.

@@ -23,7 +23,8 @@ func TestATransactionCostsNoMoreInALargerCluster(t *testing.T) {
 		}
 		for name, cost := range costs {
 			// Keys share a shard less often in a large cluster. Whatever grew with its size would be 35 times as much.
-			if small[name] == 0 || cost > 1.5*small[name] {
+			uncounted := small[name] == 0 || cost == 0 && name != "calls" // one failover may leave nothing to ask about
+			if uncounted || cost > 1.5*small[name] {
 				t.Errorf("a transaction takes %.3f %s on %d shards, and %.3f on 8", cost, name, size.shards, small[name])
 			}
 		}

@@ -311,7 +311,8 @@ func (o *order) earlierHolders(r *result, statement *op, tries []*try) (now, lat
 						// Code locks only its own shard's rows, and is spread to readers elsewhere.
 						everywhere := inCode && g.mode == accessShare || !inCode && own.mode >= exclusive && !r.by.hadBefore(own, part.op.shard, g)
 						meets := part.op.shard == r.op.shard || everywhere
-						return meets && part.lapses(g) == lapsed && g.moment < own.moment && g.conflicts(own.lock) && !r.by.forfeits(own, g)
+						earlier := g.moment < own.moment || part.op.shard == r.op.shard && g.readBefore(own)
+						return meets && part.lapses(g) == lapsed && earlier && g.conflicts(own.lock) && !r.by.forfeits(own, g)
 					})
 				})
 			})

@@ -192,6 +192,8 @@ var plantedBugs = []plantedBug{
 		edit{coreDir + "epochs.go", "if e.flying == 0 || overdue {", "if overdue {"}},
 	{"a serializable commit is not certified", serial,
 		edit{attemptDir + "certify.go", "return a.options.Serializable && len(", "return false && len("}},
+	{"a write in a savepoint is certified without a snapshot", solitude,
+		edit{attemptDir + "view.go", " && !a.mayUndo(r)", ""}},
 	{"a serializable commit leaves with statements that read", serial,
 		edit{attemptDir + "certify.go", "(w.sight == shared || len(", "(false || len("}},
 	{"a home commits later than its reads were certified for", serial,

@@ -144,6 +144,10 @@ func (t *try) wroteOn(shard, shards int) bool {
 	return slices.ContainsFunc(t.writes(), func(w *write) bool { return w.row.key%shards == shard })
 }
 
+// readBefore reports whether g is a read's on a deposed primary, and other its successor's. Whenever
+// such a read runs, it tells of a state from before the successor's start, so it is the earlier holder.
+func (g grant) readBefore(other grant) bool { return g.mode == accessShare && g.term < other.term }
+
 // earlierLockers returns the commits of those who had a table that r reads before it, if its transaction has committed writes.
 // One that only reads may keep its older snapshot.
 func (o *order) earlierLockers(r *result, tries []*try) (commits []*point) {
@@ -153,7 +157,7 @@ func (o *order) earlierLockers(r *result, tries []*try) (commits []*point) {
 	own := r.locks[0]
 	locks := func(other *result) bool {
 		return slices.ContainsFunc(other.flat(), func(part *result) bool {
-			return part.op.shard == r.op.shard && slices.ContainsFunc(part.locks, func(g grant) bool { return g.moment < own.moment && g.conflicts(own.lock) })
+			return part.op.shard == r.op.shard && slices.ContainsFunc(part.locks, func(g grant) bool { return g.moment < own.moment && !own.readBefore(g) && g.conflicts(own.lock) })
 		})
 	}
 	for _, other := range tries {
@@ -182,6 +186,14 @@ var lockDirections = []direction{
 		s.run(5, successorGateway, attempt.ReadCommitted, s.lockAccounts(), s.do(read, ticketsOf(0)))
 		s.at(50, func() { s.cast[readerGateway].links[0] = nil })
 	}},
+	{"the deposed primary is read while a table is locked on its successor", []int{0, 1}, (*stage).readDeposed},
+}
+
+func (s *stage) readDeposed() {
+	s.delay(readerGateway, 0, 200)
+	s.run(0, readerGateway, attempt.RepeatableRead, s.do(read, ticketsOf(1)), s.do(read, account(0)), s.do(insert, s.newRow(tickets, 1)))
+	s.run(50, successorGateway, attempt.RepeatableRead, s.do(update, account(0)), s.do(update, account(1)))
+	s.run(80, successorGateway, attempt.ReadCommitted, s.lockAccounts(), s.do(read, ticketsOf(1)))
 }
 
 func (w *world) lockAccounts() statement {

@@ -53,6 +53,28 @@ func TestCopiesOfPlainTablesAreStraysToo(t *testing.T) {
 	behind(t, c, 1).Want("0", "SELECT count(*) FROM notes")
 }
 
+func TestCopiesOfPlainTablesLeaveNoPages(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE venues (id int PRIMARY KEY, name text)", "INSERT INTO venues VALUES (1, 'hall')",
+		"CREATE TABLE shows (venue int REFERENCES venues) PARTITION BY LIST (venue)", "CREATE TABLE part PARTITION OF shows DEFAULT", "INSERT INTO shows VALUES (1)",
+		"CREATE MATERIALIZED VIEW kept AS TABLE venues", "CREATE UNIQUE INDEX ON kept (id)", "CREATE TABLE busy AS SELECT 1 AS n",
+		"CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'a trigger ran'; END$$",
+		"CREATE TRIGGER forbid BEFORE TRUNCATE ON venues EXECUTE FUNCTION forbid()", "ALTER TABLE venues ENABLE ALWAYS TRIGGER forbid",
+		"CREATE TABLE kinds AS SELECT 1 AS id", "SELECT create_reference_table('kinds')")
+	finish := c.SplitAndHold(t, 0)
+	child := behind(t, c, 1)
+	child.Run("BEGIN; LOCK busy IN ACCESS SHARE MODE")
+	finish()
+	child.Run("COMMIT")
+	child.Want("0; 0; 1", "SELECT sum(pg_relation_size(r)) FROM unnest('{venues,part,kept}'::regclass[]) r; SELECT count(*) FROM busy; SELECT count(*) FROM kinds")
+	const catalog = "SELECT relname, relkind, relhasindex, relhastriggers FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1"
+	child.Want(behind(t, c, 0).Run(catalog), catalog)
+	s.RunEach("ALTER TABLE venues ADD seats int", "REFRESH MATERIALIZED VIEW kept")
+	s.Want("1", "SELECT count(*) FROM venues, shows, kept, busy")
+}
+
 func TestTheDeletionGoesOnUntilItFindsNoStray(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})

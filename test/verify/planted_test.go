@@ -65,6 +65,22 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/calls/marks.go", "return m.Txn.RollbackTo(m.name(i))", "return nil",
 	threeShards, []history.Check{history.Keys},
 }, {
+	"a row's second debt is paid with the amount of its first",
+	"internal/gateway/txn/debt/book.go", "append(p.Statements, trial[len(trial)-1])", "append(p.Statements, trial[0])",
+	twoShards, []history.Check{history.Additions},
+}, {
+	"a read does not make its transaction pay what it owes",
+	"internal/gateway/txn/attempt/payment.go", "return a.debts.Tells(", "return s.Changes() && a.debts.Tells(",
+	threeShards, []history.Check{history.LockRule},
+}, {
+	"a payment does not show the row's last holder",
+	"internal/shard/core/debts.go", "case r.Then == shardwire.Keep:", "case false:",
+	threeShards, []history.Check{history.LockRule},
+}, {
+	"a serializable commit is not certified",
+	"internal/gateway/txn/attempt/certify.go", "return a.options.Serializable && len(", "return false && len(",
+	threeShards, []history.Check{history.Serial},
+}, {
 	"a lookup stays on the shard of the entry",
 	"internal/gateway/execute/lookup.go", "return r.env.Catalog.Ranges.Shard(l.entry.Owner)", "return l.find.Shard",
 	threeShards, []history.Check{history.Keys},

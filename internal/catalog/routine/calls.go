@@ -28,18 +28,27 @@ const (
 	WantValue Want = "value"
 	// WantRows takes them all.
 	WantRows Want = "rows"
+	// WantLoop and WantCursor take them bit by bit, in code that could tell if the query's functions ran ahead.
+	WantLoop   Want = "loop"
+	WantCursor Want = "cursor"
 )
 
 // Calling says how a body is to call.
 type Calling struct {
 	// Sites has the statement of each site that calls, by its index.
 	Sites map[int]Bound
+	// Paced has those that need WantLoop or WantCursor.
+	Paced map[int]Want
 	// Steady says that the code is not volatile, and so reads by its caller's snapshot.
 	Steady bool
 	// OnCopies says that it is a trigger of a reference table, which must act only once.
 	OnCopies bool
 	// Settings are those, besides the search path, that may not be the session's when it calls.
 	Settings []string
+	// Announced are those of them that only this code changes. It must tell the functions that it calls.
+	Announced []string
+	// Deferrable says that it is the function of such a trigger.
+	Deferrable bool
 	// Results has the SQL of the types that an SQL function's last statement must give, and Set says that it gives all its rows.
 	Results []string
 	Set     bool
@@ -66,6 +75,13 @@ func (l *Layout) Without(sites []int, further string) *Code {
 func (l *Layout) With(how Calling) *Code {
 	var edits []edit
 	first := "IF sluice.await_turn() THEN END IF; "
+	if how.Deferrable {
+		first = "IF sluice.await_event(tg_when, tg_op, tg_relid, coalesce(new.ctid, old.ctid)) THEN END IF; " + first
+	}
+	if len(how.Announced) > 0 {
+		list := sqltext.Literal("{" + strings.Join(how.Announced, ",") + "}")
+		first += "IF pg_catalog.set_config('sluice.carried', " + list + ", true) IS NULL THEN END IF; "
+	}
 	if how.OnCopies {
 		first = "IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; " + first
 	}
@@ -90,24 +106,24 @@ func (l *Layout) With(how Calling) *Code {
 func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 	s := &l.Sites[i]
 	var text string
-	switch arguments := s.arguments(s.want, bound, how); {
+	switch arguments := s.arguments(cmp.Or(how.Paced[i], s.want), bound, how); {
 	case s.kind == statementSite && !s.dynamic && !bound.isCall:
 		text = fmt.Sprintf("DECLARE sluice_count pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; "+
 			"GET DIAGNOSTICS sluice_count = ROW_COUNT; found := pg_catalog.int84gt(sluice_count, 0); END", arguments, s.into)
 	case s.kind == statementSite, s.kind == querySite:
 		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", arguments, s.into)
 	case s.kind == conditionSite:
-		text = "sluice.call_for_truth(" + arguments + ")"
+		text = bound.standIn("sluice.call_for_truth(" + arguments + ")")
 	case s.kind == valueSite, s.kind == defaultSite:
 		text = fmt.Sprintf("sluice_row%d.value", i)
-		declaration := fmt.Sprintf(" sluice_row%d record := sluice.call_for_row(%s); ", i, arguments)
+		declaration := fmt.Sprintf(" sluice_row%d record := %s; ", i, bound.standIn("sluice.call_for_row("+arguments+")"))
 		if s.kind == valueSite {
 			declaration = " DECLARE" + declaration + "BEGIN "
 			edits = append(edits, edit{s.around.end, s.around.end, "; END"})
 		}
 		edits = append(edits, edit{s.around.start, s.around.start, declaration})
 	case s.kind == resultSite && how.Results != nil:
-		text = s.result(bound, how)
+		text = s.result(bound, how, cmp.Or(how.Paced[i], WantRows))
 	default:
 		text = "SELECT FROM sluice.call(" + arguments + ")"
 	}
@@ -115,14 +131,22 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 	return append(edits, edit{s.span.start, s.span.end, " " + text + " " + strings.Repeat("\n", max(0, lost))})
 }
 
-func (s *Site) result(bound Bound, how *Calling) string {
+// standIn returns an expression that sets ROW_COUNT just if the site's own would.
+func (b Bound) standIn(call string) string {
+	if b.isQuery {
+		return "(SELECT " + call + ")"
+	}
+	return call
+}
+
+func (s *Site) result(bound Bound, how *Calling, ofSet Want) string {
 	var types, columns []string
 	for i, name := range how.Results {
 		types, columns = append(types, "pg_catalog.pg_typeof(NULL::"+name+")"), append(columns, fmt.Sprintf("c%d %s", i, name))
 	}
 	want := WantFirst
 	if how.Set {
-		want = WantRows
+		want = ofSet
 	}
 	return fmt.Sprintf("SELECT * FROM sluice.call_for_rows(%s, ARRAY[%s]) AS sluice_answer (%s)",
 		s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
@@ -133,14 +157,33 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 	statement, values := strings.ReplaceAll(sqltext.Literal(bound.sql), "\n", `\n`), strings.Join(bound.variables, ", ")
 	if s.dynamic {
 		statement, values = "("+s.sql+")::pg_catalog.text", s.using
-	} else if values != "" { // the dead branch has their collation
-		statement = fmt.Sprintf("sluice.uncollated(%s, pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat(%s) END))", statement, values)
 	}
+	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s",
+		statement, want, how.Steady, values, bound.declarations(want), SettingsSQL(how.Settings))
+}
+
+// SettingsSQL returns the last argument of sluice.call, which has the search path and some other settings.
+func SettingsSQL(names []string) string {
 	var settings []string
-	for _, name := range append([]string{"search_path"}, how.Settings...) {
+	for _, name := range append([]string{"search_path"}, names...) {
 		settings = append(settings, fmt.Sprintf("%s, sluice.backend_setting(%[1]s, true)", sqltext.Literal(name)))
 	}
-	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s)), ARRAY[%s]", statement, want, how.Steady, values, strings.Join(settings, ", "))
+	return "ARRAY[" + strings.Join(settings, ", ") + "]"
+}
+
+// declarations returns an expression for what each variable has besides its type, where that can matter.
+func (b Bound) declarations(want Want) string {
+	var list []string
+	for _, v := range b.variables {
+		// The dead branch has the collation, whatever the type.
+		collation := fmt.Sprintf("pg_catalog.pg_collation_for(CASE WHEN false THEN pg_catalog.concat(%s) END)", v)
+		declaration := fmt.Sprintf("sluice.declaration(ROW(%s), pg_catalog.pg_typeof(%[1]s), %s)", v, collation)
+		if want == WantNothing || want == WantCount || !slices.Contains(b.shown, v) {
+			declaration = fmt.Sprintf(`CASE WHEN pg_catalog.textne(%s, '"default"') THEN %s END`, collation, declaration)
+		}
+		list = append(list, declaration+` COLLATE pg_catalog."default"`)
+	}
+	return strings.Join(list, ", ")
 }
 
 // ownTextMark starts a comment at the end of a body that has calls. It holds the body as its user wrote it, in hexadecimal.

@@ -12,6 +12,9 @@ type Site struct {
 	Code *Code
 	// Opens says that it is the query of a cursor, whose rows may never be fetched.
 	Opens bool
+	// For the query of a loop, Body counts the sites within that, which come just before. Leaves says that the loop may end early.
+	Body   int
+	Leaves bool
 
 	kind siteKind
 	want Want
@@ -80,6 +83,9 @@ func (c *Code) Layout(trigger bool) *Layout {
 	}
 	return r.layout
 }
+
+// Catches reports whether the body has an exception handler.
+func (l *Layout) Catches() bool { return l.blocks != nil }
 
 // siteReader follows PL/pgSQL's grammar through a body that its parser has accepted.
 // Each method takes the first word of what it reads, and returns the word after that.
@@ -238,6 +244,7 @@ func (r siteReader) branches(i int, tests siteKind) int {
 func (r siteReader) forLoop(i int) int {
 	source := r.find(i, "in") + 1
 	loop := r.find(source, "loop")
+	earlier := len(r.layout.Sites)
 	end := r.with(r.at(i + 1).Text).statements(loop + 1)
 	switch {
 	case r.find(source, "..", "loop") < loop:
@@ -248,15 +255,25 @@ func (r siteReader) forLoop(i int) int {
 			source = r.value(valueSite, source, "..", "by", "loop") + 1
 		}
 	case r.is(source, "execute") || Statement(r.text(source, loop)) != nil:
-		r.query(source, loop)
+		r.query(Site{Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end)}, source, loop)
 	default:
 		r.useCursor(source, loop, r.spanOf(r.first, r.find(end, ";")), r.text(i+1, i+2))
 	}
 	return end
 }
 
-func (r siteReader) query(i, end int) {
-	s := Site{kind: querySite, want: WantRows, sql: r.text(i, end), Opens: r.is(i-1, "for")}
+// mayLeave reports whether some words have a statement that could end the loop around them.
+func (r siteReader) mayLeave(i, end int) bool {
+	for ; i < end; i++ {
+		if r.is(i, "exit") || r.is(i, "return") && !r.is(i+1, "next", "query") || r.is(i, "continue") && !r.is(i+1, "when", ";") {
+			return true
+		}
+	}
+	return false
+}
+
+func (r siteReader) query(s Site, i, end int) {
+	s.kind, s.want, s.sql = querySite, WantRows, r.text(i, end)
 	if r.is(i, "execute") {
 		using := min(r.find(i, "using"), end)
 		s.dynamic, s.sql, s.using = true, r.text(i+1, using), r.text(using+1, end)
@@ -268,7 +285,7 @@ func (r siteReader) query(i, end int) {
 func (r siteReader) simple(i, end int) {
 	switch {
 	case r.is(i, "return") && r.is(i+1, "query"):
-		r.query(i+2, end)
+		r.query(Site{}, i+2, end)
 	case r.is(i, "return") && r.is(i+1, "next"):
 		r.value(valueSite, i+2, ";")
 	case r.is(i, "return"):
@@ -282,7 +299,7 @@ func (r siteReader) simple(i, end int) {
 	case r.is(i, "open") && r.find(i, "for", ";") == end:
 		r.useCursor(i+1, end, r.spanOf(i, end), "")
 	case r.is(i, "open"):
-		r.query(r.find(i, "for")+1, end)
+		r.query(Site{Opens: true}, r.find(i, "for")+1, end)
 	case r.is(i, "perform"):
 		r.addSite(Site{want: WantCount, sql: "SELECT " + r.text(i+1, end)}, i, end)
 	case r.is(i, "execute"):

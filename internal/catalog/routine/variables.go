@@ -17,7 +17,11 @@ import (
 type Bound struct {
 	sql       string
 	variables []string
-	isCall    bool
+	// shown are those in a list of results, which may take their modifiers.
+	shown  []string
+	isCall bool
+	// isQuery says that PL/pgSQL could not evaluate it as a simple expression.
+	isQuery bool
 }
 
 // Meaning is what a statement by itself makes of a name.
@@ -35,7 +39,8 @@ const (
 type Resolver func(statement *pg.Node) func(name *pg.Node) Meaning
 
 // Bind finds the variables of a site. It reports false if it cannot tell them from columns.
-func (l *Layout) Bind(site int, resolve Resolver) (Bound, bool) {
+// RunsToEnd says that an SQL function does not stop at its last statement's first row.
+func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) {
 	s := &l.Sites[site]
 	if s.dynamic {
 		return Bound{}, true
@@ -61,7 +66,18 @@ func (l *Layout) Bind(site int, resolve Resolver) (Bound, bool) {
 			return Bound{sql: fmt.Sprintf("SELECT %s FROM (SELECT 1 AS %[1]s, 1 AS %[1]s) AS twice", sqltext.Quote(nameOf(fields).Name))}, true
 		}
 	}
-	return Bound{applied(s.sql, b.edits), b.variables, statement.GetCallStmt() != nil}, true
+	sql := applied(s.sql, b.edits)
+	if (s.want == WantInto || s.kind == resultSite && !runsToEnd) && picksRowToLock(statement.GetSelectStmt()) {
+		sql += "\nLIMIT 1"
+	}
+	isQuery := len(statement.GetSelectStmt().GetFromClause()) > 0 || tree.Any(statement, func(n *pg.Node) bool { return n.GetSubLink() != nil })
+	return Bound{sql, b.variables, b.shown, statement.GetCallStmt() != nil, isQuery}, true
+}
+
+// picksRowToLock reports whether a query whose first row alone is wanted is likely to lock more if it ran to its end.
+func picksRowToLock(q *pg.SelectStmt) bool {
+	neverWaits := func(n *pg.Node) bool { return n.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock }
+	return len(q.GetLockingClause()) > 0 && !tree.IsLimited(q) && (len(q.SortClause) > 0 || slices.ContainsFunc(q.LockingClause, neverWaits))
 }
 
 // allFields has a comment that sets it apart from any text of a user's.
@@ -89,7 +105,7 @@ func (s *Site) Width() int {
 	for query.GetLarg() != nil {
 		query = query.Larg
 	}
-	targets := slices.Concat(query.GetTargetList(), n.GetInsertStmt().GetReturningList(), n.GetUpdateStmt().GetReturningList(), n.GetDeleteStmt().GetReturningList())
+	targets := slices.Concat(query.GetTargetList(), returningList(n))
 	if slices.ContainsFunc(targets, func(t *pg.Node) bool { return tree.IsStar(t.GetResTarget().Val) }) {
 		return 0
 	}
@@ -103,13 +119,17 @@ type binder struct {
 	candidates []*pg.Node
 	// listed are the items of lists in which row.* stands for its fields, and unnamed those that give a column its name.
 	listed, unnamed map[*pg.Node]bool
+	// asJSON has the call around each sole argument of a function that makes JSON of a row.
+	asJSON map[*pg.Node]*pg.Node
+	// inResults has all that lies in a select list or RETURNING.
+	inResults map[*pg.Node]bool
 
-	variables []string
-	edits     []edit
+	variables, shown []string
+	edits            []edit
 }
 
 func newBinder(s *Site, statement *pg.Node) *binder {
-	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, unnamed: map[*pg.Node]bool{}}
+	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, unnamed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
 	b.words, _ = Words(s.sql)
 	walk(statement.ProtoReflect(), func(m proto.Message) {
 		n, ok := m.(*pg.Node)
@@ -122,6 +142,9 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 		for _, item := range slices.Concat(n.GetList().GetItems(), n.GetRowExpr().GetArgs()) {
 			b.listed[item] = true
 		}
+		if args := n.GetFuncCall().GetArgs(); len(args) == 1 && slices.Contains([]string{"to_json", "to_jsonb", "row_to_json"}, tree.Builtin(n)) {
+			b.asJSON[args[0]] = n
+		}
 		if t := n.GetResTarget(); t != nil && t.Name == "" {
 			b.listed[t.Val], b.unnamed[t.Val] = true, true
 		}
@@ -129,20 +152,53 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 	return b
 }
 
+func returningList(n *pg.Node) []*pg.Node {
+	return slices.Concat(n.GetInsertStmt().GetReturningList(), n.GetUpdateStmt().GetReturningList(), n.GetDeleteStmt().GetReturningList(), n.GetMergeStmt().GetReturningList())
+}
+
+func inResults(statement *pg.Node) map[*pg.Node]bool {
+	var items []*pg.Node
+	tree.Each(statement, func(q *pg.SelectStmt) {
+		if items = append(items, q.TargetList...); q != statement.GetInsertStmt().GetSelectStmt().GetSelectStmt() {
+			items = append(items, q.ValuesLists...)
+		}
+	})
+	tree.Walk(statement, func(n *pg.Node) bool {
+		items = append(items, returningList(n)...)
+		return true
+	})
+	within := map[*pg.Node]bool{}
+	for _, item := range items {
+		tree.Walk(item, func(n *pg.Node) bool {
+			within[n] = true
+			return n.GetSelectStmt() == nil && n.GetFuncCall() == nil
+		})
+	}
+	return within
+}
+
 func (b *binder) replace(n *pg.Node) {
 	fields := n.GetColumnRef().GetFields()
 	start := int(max(n.GetColumnRef().GetLocation(), n.GetParamRef().GetLocation()))
 	first := slices.IndexFunc(b.words, func(w Word) bool { return w.Start == start })
-	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
-		return
-	}
 	last := first + 2*max(0, len(fields)-1)
 	end := b.words[last].End
 	if tree.IsStar(n) {
 		last -= 2
 	}
 	variable := oneLine(b.sql[start:b.words[last].End])
+	if call := b.asJSON[n]; call != nil && fields != nil && first == last && b.words[first-2].Name {
+		// No other shard could read an anonymous record, so the code converts it itself.
+		variable, start, end = "pg_catalog."+tree.Builtin(call)+"("+variable+")", int(call.GetFuncCall().Location), b.words[first+2*len(fields)-1].End
+		n, fields = call, call.GetFuncCall().Funcname
+	}
+	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
+		return
+	}
 	b.variables = add(b.variables, variable)
+	if b.inResults[n] {
+		b.shown = add(b.shown, variable)
+	}
 	text := "$" + strconv.Itoa(slices.Index(b.variables, variable)+1)
 	switch {
 	case tree.IsStar(n) && b.listed[n]:

@@ -256,6 +256,7 @@ DECLARE
   made regprocedure;
 BEGIN
   PERFORM sluice.authorize(token);
+  PERFORM pg_sluice.mute(tgconstraint, false) FROM sluice.key_triggers WHERE key = id AND tgconstraint <> 0;
   PERFORM pg_sluice.drop_trigger(oid) FROM sluice.key_triggers WHERE key = id;
   DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(id)) AND deptype = 'e';
   DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid IN (SELECT pg_sluice.key_functions(id)) AND deptype = 'e';

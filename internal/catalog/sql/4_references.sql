@@ -41,7 +41,7 @@ DECLARE
   copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.runner'::regproc);
   owners CONSTANT oid[] := ARRAY(SELECT relowner FROM pg_constraint k JOIN pg_class c ON c.oid IN (conrelid, confrelid)
     WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc)
-    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys));
+    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys UNION ALL SELECT relation FROM sluice.twins));
 BEGIN
   DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace AND (proowner <> ALL (owners) OR prosrc <> copy.prosrc);
   FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP
@@ -76,6 +76,33 @@ CREATE FUNCTION sluice.run_for_key(target text, statement text, columns jsonb, t
 BEGIN ATOMIC
   SELECT sluice.authorize(token);
   SELECT to_jsonb(pg_sluice.delegate(target, statement, columns, current_setting('search_path')));
+END;
+
+-- Before 18, PostgreSQL fires an action's AFTER triggers as the statement's role. Only its own actions can change roles between
+-- a write and its triggers. So that role does the write itself, if it has the right to, and would reach all rows.
+CREATE FUNCTION sluice.actor_can_act(schema name, relation name, privilege text) RETURNS boolean LANGUAGE sql STABLE
+  RETURN current_setting('server_version_num')::int < 180000 AND (SELECT has_schema_privilege(n.oid, 'USAGE')
+    AND has_table_privilege(c.oid, 'SELECT') AND has_table_privilege(c.oid, privilege) AND NOT row_security_active(c.oid)
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = (schema, relation));
+
+CREATE FUNCTION sluice.as_caller(statement text, subjects text[]) RETURNS jsonb LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+  EXECUTE statement USING subjects;
+  RETURN NULL;
+END $$;
+
+-- This is run_for_key, for an action whose AFTER triggers depend on their role.
+CREATE FUNCTION sluice.act_for_key(schema name, relation name, privilege text, statement text, columns jsonb, token bytea) RETURNS jsonb LANGUAGE sql
+  RETURN CASE WHEN sluice.actor_can_act(schema, relation, privilege)
+    THEN sluice.as_caller(statement, ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c))
+    ELSE sluice.run_for_key(format('%I.%I', schema, relation), statement, columns, token) END;
+
+-- Such an action calls this for each row, before any of those triggers fires.
+CREATE FUNCTION sluice.require_actor(key text) RETURNS void LANGUAGE sql
+BEGIN ATOMIC
+  SELECT sluice.refuse(format('the foreign key %I would fire AFTER triggers on another shard as %I, and not as %I', key, current_user, sluice.actor()),
+    'Make their functions SECURITY DEFINER, or let that role read and change all of the referring rows. PostgreSQL 18 has no such limit.')
+  WHERE current_user <> sluice.actor() AND current_setting('server_version_num')::int < 180000;
 END;
 
 -- Whether PostgreSQL would show the caller these columns of a table in an error.

@@ -118,10 +118,11 @@ END $$;
 
 -- The position of the last WAL record, from the page of each sequence from which this transaction has drawn. The node asks under the client's role.
 -- Its locks tell which, but listing those holds up every backend. Statistics are quicker, if the snapshot shows all sequences and they are few.
-CREATE FUNCTION sluice.drawn_pages(sees_all boolean) RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = '1ms' AS $$
+CREATE FUNCTION sluice.drawn_pages(sees_all boolean) RETURNS SETOF bytea LANGUAGE plpgsql :PRIVILEGED SET lock_timeout = 0 AS $$
 BEGIN
   IF sees_all AND current_setting('track_counts') = 'on' AND pg_relation_size('pg_sequence') <= 64 * 1024 THEN
     BEGIN
+      SET LOCAL lock_timeout = '1ms'; -- only where its error is caught
       RETURN QUERY SELECT substr(sluice.raw_page(seqrelid::regclass::text, 0), 1, 8) FROM pg_sequence WHERE pg_stat_get_xact_blocks_fetched(seqrelid) > 0;
       RETURN;
     EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN

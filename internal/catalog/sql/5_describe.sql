@@ -150,6 +150,7 @@ BEGIN
       JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
       WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
+    'Bounded', c.relpartbound::text LIKE '% :is_default false %',
     'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
       WHERE c.relkind = 'p' AND (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')),
     'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,

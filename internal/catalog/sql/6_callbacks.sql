@@ -19,6 +19,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
+--   9     and on: shardwire.Reply.Posting
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
@@ -226,7 +227,7 @@ CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGU
 DECLARE
   reply CONSTANT jsonb := pg_sluice.serve('call', report);
   unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
-    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint);
+    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint || translate(reply ->> 'Posting', '[]', '{}')::bigint[]);
 BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
 END $$;
@@ -244,23 +245,36 @@ CREATE FUNCTION pg_sluice.call(role name, statement text, want text, steady bool
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   state CONSTANT bigint[] := pg_sluice.state();
+  site CONSTANT bigint := hashtextextended(concat(role, want, statement, settings), 0);
+  report CONSTANT json := json_build_object('Role', role, 'SQL', statement, 'Want', want, 'Steady', steady, 'Packed', arguments, 'Settings', settings,
+    'Triggers', pg_trigger_depth(), 'InTrigger', sluice.backend_trigger_depth() > state[4], 'Site', site);
+  unused text;
 BEGIN
   IF statement IS NULL THEN
     RAISE null_value_not_allowed USING MESSAGE = 'query string argument of EXECUTE is null';
+  ELSIF state[9] > 0 AND site = ANY (state[10:]) THEN
+    unused := pg_sluice.tell('post', report) || pg_sluice.set_state(state[:8] || (state[9] - 1 - octet_length(report::text) / 2048) || state[10:]);
+    RETURN 'SELECT';
   END IF;
-  RETURN pg_sluice.await(state, json_build_object('Role', role, 'SQL', statement, 'Want', want, 'Steady', steady, 'Packed', arguments, 'Settings', settings,
-    'Triggers', pg_trigger_depth(), 'InTrigger', sluice.backend_trigger_depth() > state[4])) ->> 'SQL';
+  RETURN pg_sluice.await(state, report) ->> 'SQL';
 END $$;
+
+-- A function's calls carry the settings that any function changes. A DO block lists its own in sluice.carried, which travels too.
+CREATE FUNCTION sluice.with_carried(settings text[], names text[]) RETURNS text[] LANGUAGE sql STABLE
+  RETURN settings || ARRAY(SELECT unnest(ARRAY[name, sluice.backend_setting(name, true)]) FROM unnest(names) name);
 
 -- Has the gateway run a statement with the caller's rights, and returns a SELECT of its rows as constants.
 -- This body is bound by OID, so it reaches a schema in which its caller can name nothing.
 CREATE FUNCTION sluice.call(statement text, want text, steady boolean, arguments json, settings text[]) RETURNS text LANGUAGE sql
-  RETURN pg_sluice.call(current_user, statement, want, steady, arguments, settings);
+  RETURN pg_sluice.call(current_user, statement, want, steady, arguments, CASE WHEN sluice.backend_setting('sluice.carried', true) <> ''
+    THEN sluice.with_carried(settings, sluice.backend_setting('sluice.carried', true)::text[] || 'sluice.carried'::text) ELSE settings END);
 
 -- A call's arguments, spelled so that they read the same under any settings. The binary form tells their types.
-CREATE FUNCTION sluice.pack(arguments record) RETURNS json LANGUAGE plpgsql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS $$
+CREATE FUNCTION sluice.pack(arguments record, declarations text[] DEFAULT NULL) RETURNS json LANGUAGE plpgsql STABLE
+  SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS $$
 BEGIN
-  RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(pg_catalog.record_send(arguments), 'base64'));
+  RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(pg_catalog.record_send(arguments), 'base64'),
+    'Declarations', declarations);
 END $$;
 
 -- These stand in for expressions, and for the statements of SQL functions. They run no text but the gateway's.
@@ -275,6 +289,24 @@ DECLARE
 BEGIN
   EXECUTE sluice.call(statement, want, steady, arguments, settings) INTO answer;
   RETURN answer;
+END $$;
+
+-- These stand in for a function that must run on its key's shard. The sample has its result's type.
+CREATE FUNCTION sluice.call_volatile(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  EXECUTE sluice.call(statement, 'value', false, arguments, settings) INTO answer;
+END $$;
+
+CREATE FUNCTION sluice.call_stable(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  EXECUTE sluice.call(statement, 'value', true, arguments, settings) INTO answer;
+END $$;
+
+CREATE FUNCTION sluice.call_void(statement text, arguments json, settings text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn(), sluice.call(statement, 'count', false, arguments, settings);
 END $$;
 
 CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -318,6 +350,31 @@ BEGIN
   RETURN split_part(stack, chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
 END $$;
 
+CREATE FUNCTION pg_sluice.event(operation text, target oid, place tid) RETURNS text LANGUAGE sql STABLE RETURN concat(';', left(operation, 1), target, place);
+
+-- Begins a deferrable trigger that may call, so that deferred ones fire in the order of the statements that queued them.
+-- The setting sluice.events has the batch in which each of the transaction's first rows was written. A role that forges it changes only that order.
+CREATE FUNCTION sluice.await_event(timing text, operation text, target oid, place tid) RETURNS boolean LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+  batch bigint;
+  reply jsonb;
+BEGIN
+  IF (timing = 'AFTER' AND state[1] = 0 AND state[5] >= 0 AND sluice.backend_trigger_depth() = state[4] + 1
+    AND sluice.backend_query() ~* '^([[:space:]]|/[*][^*]*[*]/)*SET[[:space:]]') IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  batch := coalesce(nullif(split_part(split_part(sluice.backend_setting('sluice.events', true), pg_sluice.event(operation, target, place), 2), ';', 1), '')::integer, 1 << 30);
+  IF batch > state[5] THEN
+    reply := pg_sluice.await(state, json_build_object('Cue', 'DEFERRED', 'Batch', batch));
+    state := pg_sluice.state();
+    state[5] := reply -> 'Passes';
+    RETURN pg_sluice.set_state(state) IS NULL;
+  END IF;
+  RETURN false;
+END $$;
+
 -- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
 CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -335,6 +392,10 @@ BEGIN
     END IF;
     state[passes] := greatest(-1, state[passes] - 1);
     unused := pg_sluice.set_state(state);
+  END IF;
+  IF tg_when = 'AFTER' AND (octet_length(sluice.backend_setting('sluice.events', true)) > 32 * 1024) IS NOT TRUE THEN
+    unused := set_config('sluice.events', concat(sluice.backend_setting('sluice.events', true),
+      pg_sluice.event(tg_op, tg_relid, coalesce(NEW.ctid, OLD.ctid)), sluice.told(7)), true);
   END IF;
   IF tg_op = 'DELETE' THEN
     RETURN OLD;
@@ -392,12 +453,25 @@ CREATE FUNCTION sluice.function_definition(routine oid) RETURNS text LANGUAGE sq
     FROM sluice.backend_functiondef(routine) definition);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_get_functiondef(oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN sluice.function_definition($1);
 
--- A call's variables travel without their collations. "C" is that of the type name, and orders as the default does.
-CREATE FUNCTION sluice.uncollated(statement text, their_collation text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION sluice.same_record(given record) RETURNS record LANGUAGE plpgsql STABLE AS 'BEGIN RETURN given; END';
+
+-- What must follow a value of a type for it to have the modifier of a record's one field, and a collation.
+-- The only place where SQL can read an expression's modifier is the error for a record that does not fit.
+CREATE FUNCTION sluice.declaration(field record, type regtype, its_collation text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  t record;
+  detail text;
 BEGIN
-  IF their_collation OPERATOR(pg_catalog.=) ANY (ARRAY['"default"', '"C"', 'pg_catalog."default"', 'pg_catalog."C"']) THEN
-    RETURN statement;
+  SELECT pg_catalog.oidne(typmodin, 0) AS modifiable, pg_catalog.oidne(typcollation, 0)
+    AND pg_catalog.textne(typcollation::pg_catalog.regcollation::pg_catalog.text, its_collation) AS collated
+  INTO t FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) type;
+  IF t.modifiable THEN
+    BEGIN
+      PERFORM FROM sluice.same_record(field) AS misfit (f pg_catalog.bool);
+    EXCEPTION WHEN datatype_mismatch THEN
+      GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
+    END;
   END IF;
-  RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a statement that uses other shards cannot have a variable with a collation',
-    HINT = 'Copy it to a variable that is declared with COLLATE "default", and write COLLATE in the statement.';
+  RETURN pg_catalog.concat(pg_catalog.textcat('::', pg_catalog.substring(detail, '^Returned type (.+) does not match expected type boolean')),
+    CASE WHEN t.collated THEN pg_catalog.textcat(' COLLATE ', its_collation) END);
 END $$;

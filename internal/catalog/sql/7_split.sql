@@ -87,6 +87,23 @@ CREATE FUNCTION sluice.stray_condition(target oid) RETURNS text LANGUAGE sql STA
     WHERE relation = target), 'true');
 $$;
 
+-- Empties a table that has only strays, in a time that does not follow its size. It leaves to delete_strays one that is
+-- in use, and one whose indexes could not be made anew without running users' code.
+CREATE FUNCTION sluice.truncate_strays(target oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+DECLARE
+  dressed pg_class;
+BEGIN
+  IF EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) THEN
+    RETURN;
+  END IF;
+  dressed := sluice.seize_class(target);
+  UPDATE pg_class SET relkind = 'r', relhastriggers = false WHERE oid = target; -- which hides foreign keys too
+  EXECUTE format('TRUNCATE ONLY %s', target::regclass);
+  UPDATE pg_class SET relkind = dressed.relkind, relhastriggers = dressed.relhastriggers WHERE oid = target;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN;
+END $$;
+
 -- Deletes the strays in some pages of such a table, and returns their number. DDL waits for the deletion, so nobody could mend
 -- code that makes it fail. It therefore runs none: the table is shown to this transaction without whatever may call any.
 CREATE FUNCTION sluice.delete_strays(target oid, first bigint, beyond bigint) RETURNS bigint LANGUAGE plpgsql
@@ -132,4 +149,5 @@ BEGIN
   PERFORM sluice.allow_for_strays();
 END $$;
 
-REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.delete_strays, sluice.end_sweep FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.truncate_strays,
+  sluice.delete_strays, sluice.end_sweep FROM PUBLIC;

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -22,12 +20,12 @@ type Answer struct {
 	Command string
 	HasRows bool
 	Columns []plan.Column
+	// Declarations, unless nil, is the row of DeclarationsSQL.
+	Declarations [][]byte
 
 	// values has those of each column, for the rows that are kept.
 	values [][][]byte
 	kept   int
-	// declared has the types, as SQL, of the columns that have a modifier.
-	declared map[int]string
 }
 
 // Wants reports whether the code would look at another row.
@@ -40,7 +38,7 @@ func (a *Answer) Reads() bool {
 
 func (a *Answer) limit() int {
 	switch a.Want {
-	case routine.WantRows:
+	case routine.WantRows, routine.WantLoop, routine.WantCursor:
 		return math.MaxInt
 	case routine.WantStrict, routine.WantValue:
 		return 2
@@ -48,24 +46,6 @@ func (a *Answer) limit() int {
 		return 1
 	}
 	return 0
-}
-
-// LosesCollation reports whether the code may get text that has another collation than the default, which no constant would keep.
-func (a *Answer) LosesCollation(cat *catalog.Catalog, sql string, tables []uint32) bool {
-	isText := func(c plan.Column) bool {
-		return slices.Contains([]uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.TextArrayOID, pgtype.VarcharArrayOID}, c.Type)
-	}
-	if !a.Wants() || !slices.ContainsFunc(a.Columns, isText) {
-		return false
-	}
-	sql = strings.ToLower(sql)
-	mayShow := func(c catalog.Column) bool {
-		return c.Collation != "" && (strings.Contains(sql, strings.ToLower(c.Name)) || slices.ContainsFunc(a.Columns, func(shown plan.Column) bool { return shown.Name == c.Name }))
-	}
-	return strings.Contains(sql, "collate ") || slices.ContainsFunc(tables, func(oid uint32) bool {
-		r := cat.RelationByOID(oid)
-		return r != nil && slices.ContainsFunc(r.Columns, mayShow)
-	})
 }
 
 // Add keeps a copy of a row that is wanted.
@@ -95,8 +75,8 @@ func (a *Answer) SQL(cat *catalog.Catalog, count int64) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if name, found := a.declared[i]; found {
-			cast = "::" + name
+		if a.Declarations != nil {
+			cast += string(a.Declarations[i])
 		}
 		value := "NULL"
 		if a.kept > 1 {
@@ -144,9 +124,12 @@ func (a *Answer) misuse(count int64) error {
 	return e
 }
 
+// OneRow is the answer for a statement that has counted one, and returns nothing.
+const OneRow = "SELECT"
+
 func countOnly(count int64) string {
 	if count == 1 {
-		return "SELECT"
+		return OneRow
 	}
 	return fmt.Sprintf("SELECT FROM pg_catalog.generate_series(1, %d)", count)
 }

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -48,7 +49,28 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part, passes = o.cue(stops, shardwire.CueBefore); part >= 0 {
 		return part, passes
 	}
-	return o.cue(stops, shardwire.CueAfter)
+	if part, passes = o.cue(stops, shardwire.CueAfter); part >= 0 {
+		return part, passes
+	}
+	return earliestDeferred(stops)
+}
+
+// earliestDeferred picks the part whose next trigger was queued first, and lets it go on until another has an earlier one.
+func earliestDeferred(stops []*shardwire.Callback) (part int, lastBatch int64) {
+	var waiting []int
+	for i, stop := range stops {
+		if !stop.Ended && stop.Cue == shardwire.CueDeferred {
+			waiting = append(waiting, i)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b int) int { return cmp.Compare(stops[a].Batch, stops[b].Batch) })
+	switch len(waiting) {
+	case 0:
+		return -1, AllRows
+	case 1:
+		return waiting[0], AllRows
+	}
+	return waiting[0], stops[waiting[1]].Batch
 }
 
 // cue picks the part with the first row among those that wait, and lets it through until another has an earlier one.

@@ -24,6 +24,9 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 		return []shardwire.Statement{c.own()}, 0, nil
 	}
 	var help []shardwire.Statement
+	if known := c.before.Role(role); alter != nil && known != nil && known.Replicates {
+		help = append(help, privileged("guard_replicator", role))
+	}
 	for _, attribute := range []struct{ name, setter string }{{"bypassrls", "set_bypass"}, {"isreplication", "set_replication"}} {
 		if at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == attribute.name }); at >= 0 {
 			help = append(help, privileged(attribute.setter, role, strconv.FormatBool(options[at].GetDefElem().Arg.GetBoolean().GetBoolval())))

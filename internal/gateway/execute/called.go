@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/calls"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -22,22 +23,25 @@ import (
 // MaxCallDepth is how deep calls may nest.
 const MaxCallDepth = 32
 
-// serve runs the statement that a part has called for, as a client's would be, and returns the answer.
-func (c *calling) serve(i int) (answer string, err error) {
-	r, call := c.run, &c.stops[i].Call
+// serve runs a statement that part i has called for, as a client's would be, and returns the answer.
+func (c *calling) serve(i int, call *shardwire.Call) (answer string, err error) {
+	r := c.run
 	if r.env.depth == MaxCallDepth {
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
 	env := r.env.forCaller(call)
-	s, q, err := r.x.calledStatement(env, call, c.parts[i].Shard)
+	s, q, err := r.x.calledStatement(env, call)
 	if err == nil {
 		err = cmp.Or(c.check(call, q), c.handOverNotes(i, q))
 	}
 	if err == nil {
 		env.caller.Triggers, env.caller.Foreign = call.Triggers, env.caller.Foreign || call.Triggers > 0 && c.asksDepth(call.SQL, q)
 		env.deferring = r.session.deferring
-		answer, err = c.runCalled(env, call, s, q)
+		answer, err = c.recallOrRun(env, call, s, q)
 		r.session.deferring = env.deferring
+	}
+	if err == nil && c.mayPost(q) {
+		c.posts.Allow(call.Site)
 	}
 	if errors.Is(err, txn.ErrStaleSchema) {
 		return "", txn.RestartOutdated()
@@ -45,10 +49,10 @@ func (c *calling) serve(i int) (answer string, err error) {
 	return answer, withoutPosition(err)
 }
 
-func (x *Executor) calledStatement(env *Env, call *shardwire.Call, shard int) (s Statement, q *plan.Query, err error) {
+func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement, q *plan.Query, err error) {
 	path := env.Catalog.Path(call.Role, env.caller.Caller.Get("search_path"))
 	sql := routine.ExpandRows(call.SQL, len(call.Types), func(n int) []string {
-		return cmp.Or(env.Catalog.TypeByOID(env.Catalog.BaseType(env.Catalog.TypeFrom(shard, call.Types[n]))), &catalog.Type{}).FieldNames
+		return cmp.Or(env.Catalog.TypeByOID(env.Catalog.BaseType(call.Types[n])), &catalog.Type{}).FieldNames
 	})
 	if s.Plan, err = x.called.Plan(env.Context, env.Catalog, path, sql); err != nil {
 		return s, nil, err
@@ -59,7 +63,7 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call, shard int) (s
 	}
 	values := make([][]byte, len(call.Values))
 	for n, oid := range call.Types {
-		if oid = env.Catalog.TypeFrom(shard, oid); oid == pgtype.UnknownOID {
+		if oid == pgtype.UnknownOID {
 			oid = pgtype.TextOID
 		}
 		if oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID {
@@ -78,12 +82,25 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call, shard int) (s
 
 // check refuses what would not see, or do, what it would on one PostgreSQL.
 func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
-	switch {
+	switch want := routine.Want(call.Want); {
 	case call.Steady && (q.Command != "SELECT" || q.WritesInWith):
 		return sqlerr.New(sqlerr.CodeUnsupported, "%s is not allowed in a non-volatile function", q.Command)
+	case call.Steady && q.Access.NoCode() && q.Access.Locks != "":
+		return sqlerr.New(sqlerr.CodeUnsupported, "SELECT FOR UPDATE is not allowed in a non-volatile function")
 	case call.Steady && c.mayHaveWritten(q, true):
 		return sqlerr.Unsupported("Declare the function VOLATILE, or call it in a statement of its own.",
 			"across shards, a STABLE function cannot read a table that its statement writes")
+	case want == routine.WantCursor && q.Fetching > plan.RunsAtOnce, want == routine.WantLoop && q.Fetching == plan.RunsForEachRow:
+		return sqlerr.Unsupported("Call the function in the loop's body, or after FETCH. If it only reads, declare it STABLE.",
+			"across shards, the query of this loop or cursor would run its volatile function too early")
+	}
+	return nil
+}
+
+// checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
+func (e *execution) checkSight(step *physical.Step) error {
+	if w := e.run.keyWrites; w != nil && step.Sees != "" && w.byCode.Meets(step.Sees) {
+		return plan.ErrSeesOwnWrites
 	}
 	return nil
 }
@@ -99,7 +116,7 @@ func (c *calling) asksDepth(sql string, q *plan.Query) bool {
 func (c *calling) mayHaveWritten(q *plan.Query, byCalls bool) bool {
 	written := c.parts[0].Access.Writes
 	if byCalls {
-		written = written.With(c.written)
+		written = written.With(c.run.keyWrites.byCode)
 	}
 	return slices.ContainsFunc(q.Reached, func(oid uint32) bool { return written.Meets(c.run.env.Catalog.Roots(oid)) })
 }
@@ -120,19 +137,45 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err := env.checkSpelling(&answer); err != nil {
 		return "", err
 	}
-	if answer.LosesCollation(env.Catalog, call.SQL, q.Reached) {
-		return "", sqlerr.Unsupported("Select other columns, or send the query from the client.", "stored code cannot get text with a collation of its own from other shards")
-	}
-	answer.KeepModifiers(env.Catalog, call.SQL, q.Relations)
-	if c.written = c.written.With(q.Access.Writes); q.Calls && q.Stores {
-		c.written = shardwire.AllTables
+	if answer.NeedsDeclarations() {
+		if answer.Declarations, err = r.x.declarations(env, s, shape); err != nil {
+			return "", err
+		}
 	}
 	run := r.x.Start(env, []Statement{s}, false)
 	count, err := c.readCalled(run, &answer, q)
+	if r.keyWrites.byCode.Add(q.Access.Writes); run.keyWrites != nil {
+		r.keyWrites.byCode.Add(run.keyWrites.byCode)
+	}
 	if err = cmp.Or(err, run.Close()); err != nil {
 		return "", err
 	}
 	return answer.SQL(env.Catalog, count)
+}
+
+// declarations returns calls.Answer.Declarations, for which a shard is asked once.
+func (x *Executor) declarations(env *Env, s Statement, shape *shape) ([][]byte, error) {
+	if known := shape.declarations.Load(); known != nil {
+		return *known, nil
+	}
+	sql, err := calls.DeclarationsSQL(describedSQL(s.Plan), len(shape.Columns))
+	if err != nil {
+		return nil, err
+	}
+	_, messages, err := x.askFirstOrStandIn(env, func(shard int) shardwire.Statement {
+		return shardwire.Statement{SQL: sql, ParamTypes: typesOn(env.Catalog, shard, s.ParamTypes), Bind: s.Bind, Options: shardwire.Once}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var row [][]byte
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() == dataRow {
+			row, _, _ = pgwire.CutValues(nil, m.Body())
+		}
+	}
+	shape.declarations.Store(&row)
+	return row, nil
 }
 
 // checkSpelling refuses rows that the code's settings would not let it read back as they were.
@@ -166,7 +209,7 @@ func (c *calling) readCalled(run *Run, answer *calls.Answer, q *plan.Query) (cou
 				row, _, _ = pgwire.CutValues(row[:0], m.Body())
 				answer.Add(row)
 				err = c.run.reserve(len(m))
-			case !answer.Reads() && q.Modifies && q.Locking > 1:
+			case !answer.Reads() && leavesTraces(q) && q.Locking > 1:
 				err = sqlerr.Unsupported("Use PERFORM, or select one row.", "across shards, a query in stored code would call a writing function for rows that it does not need")
 			}
 		}
@@ -175,6 +218,11 @@ func (c *calling) readCalled(run *Run, answer *calls.Answer, q *plan.Query) (cou
 		}
 	}
 	return 0, nil
+}
+
+// leavesTraces reports whether a query's functions write, notify or take advisory locks.
+func leavesTraces(q *plan.Query) bool {
+	return q.Modifies || q.Stores || !q.Access.Lockless() && q.Access.Locks == ""
 }
 
 // forCaller returns the Env of a call's statement, which has the role and settings of the code.

@@ -39,6 +39,9 @@ func dispatchOf(step *physical.Step) dispatch {
 
 // addStep queues a step's parts.
 func (e *execution) addStep(step *physical.Step, results pgwire.Formats) (*partSet, error) {
+	if err := e.checkSight(step); err != nil {
+		return nil, err
+	}
 	e.joined = e.joined && !step.Afresh
 	if e.sizes != nil && e.query.Effect == shardwire.Reads { // a report gives way to short transactions
 		e.run.flags |= shardwire.Bulk | shardwire.Large

@@ -28,6 +28,8 @@ type keyWrites struct {
 	deferring map[int]bool
 	// acting says that the checker's next parts write users' rows, as a foreign key's action does.
 	acting bool
+	// byCode has the tables that its calls may have written.
+	byCode shardwire.Tables
 	// midway says that the statement has steps left, which need its snapshot.
 	midway bool
 	// relocating says that the statement may move rows to other shards.

@@ -51,7 +51,7 @@ func (l *lookup) locate(e *execution) (bool, error) {
 	if l.entry, err = l.read(r, first); err != nil {
 		return false, err
 	}
-	if l.Also.Keys == nil {
+	if len(l.Also.Keys) == 0 {
 		return true, nil
 	}
 	also := r.resolve(&l.Also)
@@ -65,7 +65,7 @@ func (l *lookup) read(r *Run, b txn.Batch) (globalkey.Entry, error) {
 	}
 	messages, err := r.env.exchange(b)
 	if err != nil {
-		return globalkey.Entry{}, err
+		return globalkey.Entry{}, globalkey.Outdated(err)
 	}
 	return globalkey.ReadEntry(messages[0])
 }

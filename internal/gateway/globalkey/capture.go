@@ -40,7 +40,7 @@ func Watch(k catalog.TableKey) (shardwire.Statement, error) {
 		triggers = append(triggers, trigger{Name: "filling", Event: "update", Condition: is.note(k, 0), Later: "filling"})
 	}
 	triggers = append(triggers, trigger{Name: "truncate", Event: "truncate"})
-	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), entryColumns(k)), err
+	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), EntryColumns(k)), err
 }
 
 func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
@@ -64,9 +64,9 @@ func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
 	}, nil
 }
 
-// entryColumns defines a key's table. With ranges, the digest is that of the other
+// EntryColumns defines a key's table. With ranges, the digest is that of the other
 // parts, and is repeated as an address because PostgreSQL's own GiST can compare those.
-func entryColumns(k catalog.TableKey) string {
+func EntryColumns(k catalog.TableKey) string {
 	var columns, overlaps string
 	for i, p := range slices.DeleteFunc(slices.Clone(k.Parts), func(p catalog.KeyPart) bool { return p.Range == "" }) {
 		columns += fmt.Sprintf(", range%d %s", i+1, sqltext.Quote(p.Range))
@@ -76,6 +76,20 @@ func entryColumns(k catalog.TableKey) string {
 		return "digest uuid PRIMARY KEY, owner bigint NOT NULL"
 	}
 	return "digest uuid NOT NULL, owner bigint NOT NULL, address inet" + columns + ", EXCLUDE USING gist (address inet_ops WITH =" + overlaps + ")"
+}
+
+// EntryOf returns SQL for the shard of a row's entry, and for its text as a row with EntryColumns, or NULL if it has none.
+func EntryOf(k catalog.TableKey, row string) (shard, entry string, err error) {
+	c, err := captureOf(k, row)
+	digest := "sluice.digest_of(" + c.value + ")"
+	columns := []string{digest, "sluice.text_hash(" + c.shardKey + ")"}
+	for i := range slices.DeleteFunc(slices.Clone(k.Parts), func(p catalog.KeyPart) bool { return p.Range == "" }) {
+		if i == 0 {
+			columns = append(columns, fmt.Sprintf(`regexp_replace(replace(%s::text, '-', ''), '(....)(?!$)', '\1:', 'g')`, digest))
+		}
+		columns = append(columns, fmt.Sprintf("(%s)[%d]", c.ranges, i+1))
+	}
+	return "sluice.shard_of(" + digest + ")", fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(ROW(%s)) END", c.value, strings.Join(columns, ", ")), err
 }
 
 // NoteRows returns the statement that notes a key's values in all the rows that a shard has.

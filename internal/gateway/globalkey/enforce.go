@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // A foreign key is enforced as PostgreSQL does it, by queries. A new child locks its parent FOR KEY SHARE, until the commit.
@@ -23,7 +24,7 @@ func (c *Checker) enforce(x *catalog.Crossing, e event, subjects []subject) erro
 	if e == refers {
 		of = x.From
 	}
-	parents, children := search{c.Catalog, x.To, of, subjects}, search{c.Catalog, x.From, of, subjects}
+	parents, children := search{cat: c.Catalog, in: x.To, of: of, subjects: subjects}, search{cat: c.Catalog, in: x.From, of: of, subjects: subjects}
 	if e == deleted || e == updated {
 		if err := c.act(x, e, children); err != nil || x.OnDelete != "d" && x.OnUpdate != "d" {
 			return err
@@ -277,7 +278,17 @@ func (c *Checker) act(x *catalog.Crossing, e event, s search) error {
 	if err != nil {
 		return err
 	}
-	to, action := s.route(positionsOf(s.subjects)), func(match string) string { return s.action(match, sets) }
+	kind, privilege, returning := catalog.Delete, "DELETE", ""
+	if sets != nil {
+		kind, privilege = catalog.Update, "UPDATE"
+	}
+	if roles := c.Catalog.RolesOfAction(x.From.Table, kind); roles.Actor {
+		returning = " RETURNING sluice.require_actor(" + sqltext.Literal(x.Name) + ")"
+		if !roles.Owner {
+			s.privilege = privilege
+		}
+	}
+	to, action := s.route(positionsOf(s.subjects)), func(match string) string { return s.action(match, sets, returning) }
 	if !relocates {
 		_, err = c.ask(s, to, like, action)
 		return err

@@ -136,6 +136,14 @@ func withoutContext(err error) error {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Where != "" {
 		e.Where, e.InternalQuery, e.InternalPosition = "", "", 0
 	}
+	return Outdated(err)
+}
+
+// Outdated makes a restart of the error for entries that DDL has dropped. They can be read before their table is locked.
+func Outdated(err error) error {
+	if e, ok := errors.AsType[*sqlerr.Error](err); ok && (e.Code == "42P01" || e.Code == "42883") && strings.Contains(e.Message, "sluice.entries_") {
+		return txn.RestartOutdated()
+	}
 	return err
 }
 

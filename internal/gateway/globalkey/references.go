@@ -148,6 +148,8 @@ type search struct {
 	// of is the side that the subjects are from.
 	of       catalog.KeySide
 	subjects []subject
+	// privilege, if set, lets the statement's role run it in the owner's place. It is the one that the role would need.
+	privilege string
 }
 
 // rows is the subjects as a FROM item v, with columns c1, c2 and so on, and their position n.
@@ -205,12 +207,12 @@ func (s search) assignments(x *catalog.Crossing, e event) (columns, sets []strin
 }
 
 // action changes the rows that have the subjects, or deletes them if there is nothing to set.
-func (s search) action(match string, sets []string) string {
+func (s search) action(match string, sets []string, returning string) string {
 	write := fmt.Sprintf("DELETE FROM %s t USING", scanOf(s.in.Table))
 	if sets != nil {
 		write = fmt.Sprintf("UPDATE %s t SET %s FROM", scanOf(s.in.Table), strings.Join(sets, ", "))
 	}
-	return fmt.Sprintf("WITH done AS (%s %s WHERE %s) SELECT NULL::pg_catalog.int8[]", write, s.rows(), match)
+	return fmt.Sprintf("WITH done AS (%s %s WHERE %s%s) SELECT NULL::pg_catalog.int8[]", write, s.rows(), match, returning)
 }
 
 // standIn is a statement that the planner can take, and that touches all that the action does.
@@ -232,6 +234,9 @@ func (s search) statement(sql string, positions []int) shardwire.Statement {
 		for i, text := range s.subjects[at] {
 			columns[i] = append(columns[i], text)
 		}
+	}
+	if s.privilege != "" {
+		return catalog.Privileged("act_for_key", s.in.Table.Schema, s.in.Table.Name, s.privilege, sql, asJSON(columns))
 	}
 	return catalog.Privileged("run_for_key", s.in.Table.QualifiedName(), sql, asJSON(columns))
 }

@@ -86,7 +86,7 @@ func TestAccess(t *testing.T) {
 		"UPDATE trail SET v = 1 WHERE k = $1":                     "pointed reads:trail row writes:trail",
 		"UPDATE trail SET k = 1 WHERE k = $1":                     "reads:trail row writes:trail",
 		"UPDATE trail SET v = (SELECT 1 FROM notes) WHERE k = $1": "reads:notes reads:trail row writes:trail",
-		"UPDATE parent SET v = 1 WHERE k = $1":                    "pointed reads:parent refers:child row writes:parent",
+		"UPDATE parent SET v = 1 WHERE k = $1":                    "pointed reads:parent row writes:parent",
 		"DELETE FROM parent WHERE k = $1":                         "reads:child reads:parent refers:parent row writes:child writes:parent",
 		"INSERT INTO child VALUES ($1, 1)":                        "blind refers:parent writes:child",
 		"INSERT INTO notes VALUES (1, 1)":                         "blind writes:notes",

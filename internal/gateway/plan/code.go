@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -40,7 +41,7 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 	q := &Query{
 		Describe: sql, Command: command, Effect: shardwire.RunsCode, Access: a.tablesAccess(), Reached: a.reached(nil), Locks: shardwire.AllTables,
 		Stores: r.Stores || r.WritesRows(r.footprint), Notifies: r.Notifies, AsksTime: true, AsksSession: true, textUse: textUse(r.Effects),
-		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls,
+		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(), AwaitsCalls: r.AwaitsCalls,
 	}
 	q.Access.Keys.All = true
 	q.Whole = &physical.Step{SQL: sql, Verbatim: true, Conduct: physical.Conduct{Effect: q.Effect}}
@@ -60,19 +61,113 @@ func (p *Plan) Calls() bool {
 	return false
 }
 
+func (a *analysis) calledTables() shardwire.Tables {
+	return a.catalog.Tables(a.reach.footprint, catalog.CallReads|catalog.CallWrites)
+}
+
+// PostsCalls reports whether a statement's code need not wait for the inserts that it calls for, as long as it keeps away from their tables.
+func (p *Plan) PostsCalls() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return !s.AwaitsCalls && (s.Command != "SELECT" || !s.Access.Draws())
+	case *CopyIn:
+		return !s.AwaitsCalls
+	}
+	return false
+}
+
+func (a *analysis) appends() bool {
+	insert, r := a.node.GetInsertStmt(), &a.reach
+	if len(valuesOf(insert)) != 1 || insert.WithClause != nil || insert.OnConflictClause != nil || insert.ReturningList != nil {
+		return false
+	}
+	table := a.bound.Root.Target.Relation
+	if table == nil || table.Kind == catalog.View || table.Through != nil || table.RowSecurity || table.RunsCode {
+		return false
+	}
+	refersToItself := a.catalog.Tables(r.footprint, catalog.Refers).Meets(a.catalog.Roots(table.OID)) ||
+		slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID })
+	doesMore := r.Code || a.traits(a.node).effects.Stores || r.Recalls || r.Resets || r.Holds || r.Traces || r.Unbounded
+	return !refersToItself && !doesMore && !tree.Any(a.node, func(n *pg.Node) bool { return n.GetSubLink() != nil || tree.IsStar(n) })
+}
+
 // leavesChecks reports whether the gateway may have anything to check when the statement ends, or before the commit.
 func (a *analysis) leavesChecks() bool {
 	return a.reach.Calls || a.reach.Defers || a.catalog.ChangesGlobalKeys(a.reach.footprint)
 }
 
-// readsWhatItsCallsWrite reports whether a later step could see the writes of a function in WITH, which PostgreSQL's snapshot hides.
-func (a *analysis) readsWhatItsCallsWrite() bool {
-	return a.reach.Calls && tree.Any(a.node, func(n *pg.Node) bool {
-		if n.GetCommonTableExpr() == nil {
-			return false
+// ErrSeesOwnWrites is for a step that would see what the statement's code has written in an earlier one.
+// PostgreSQL hides that by the command's number, and to a shard each step is a new command.
+var ErrSeesOwnWrites = sqlerr.Unsupported("Call the function in a statement of its own.", "across shards, a statement cannot go on to read a table that its function writes")
+
+// seenAsAtStart returns physical.Conduct.Sees.
+func (a *analysis) seenAsAtStart() shardwire.Tables {
+	tables, policies := a.catalog.Tables(a.traits(a.node).kept, catalog.Reads), a.newFootprint()
+	for _, t := range a.bound.Tables {
+		if t.Relation == nil {
+			continue
 		}
-		used := a.traits(n).footprint
-		return slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool { return t.Relation != nil && used[t.Relation.OID]&catalog.CallWrites != 0 })
+		if policies.addPolicies(t.Relation); t != t.Query.Target || t.Query.Write.GetInsertStmt() == nil {
+			tables.Add(a.catalog.Roots(t.Relation.OID))
+		}
+	}
+	for oid := range policies.used {
+		tables.Add(a.catalog.Roots(oid))
+	}
+	return tables
+}
+
+func (a *analysis) repeats() bool {
+	r := &a.reach
+	readsUnversioned := slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
+		return t.Relation == nil || t.Relation.Kind == catalog.Sequence || t.Relation == catalog.Sizes
+	})
+	if a.effect != shardwire.Reads || r.Code || r.Recalls || readsUnversioned || slices.ContainsFunc(a.extra, changesWithinStatement) {
+		return false
+	}
+	t := a.traits(a.node)
+	return t.silent() && !t.volatile && !r.Varies && !tree.Any(a.node, func(n *pg.Node) bool { return n.GetRangeTableSample() != nil })
+}
+
+func changesWithinStatement(arg physical.Arg) bool { return arg.Source == physical.FromView }
+
+// Fetching says when PostgreSQL runs those of a query's volatile functions that use tables or notify.
+type Fetching byte
+
+// They run whether or not rows are fetched, or when the first is, or for each as it is.
+const (
+	RunsAtOnce Fetching = iota
+	RunsAtFirstRow
+	RunsForEachRow
+)
+
+func (a *analysis) fetching() Fetching {
+	s, root := a.node.GetSelectStmt(), a.bound.Root
+	if s == nil || !a.reach.Code && !a.reach.Stores || !tree.Any(a.node, a.isTimedCall) {
+		return RunsAtOnce
+	}
+	forRows := false
+	tree.Walk(a.node, func(n *pg.Node) bool {
+		forRows = forRows || a.isTimedCall(n)
+		// A function in FROM that takes no column runs to its end at once.
+		return n.GetRangeFunction() == nil || tree.Any(n, func(arg *pg.Node) bool { return arg.GetColumnRef() != nil })
+	})
+	oneRow := s.FromClause == nil && s.ValuesLists == nil && !tree.IsSetOperation(s) || root.Aggregated() && s.GroupClause == nil
+	if !forRows || rowLimit(root) <= 1 || oneRow && !a.returnsSets(s.TargetList) {
+		return RunsAtFirstRow
+	}
+	return RunsForEachRow
+}
+
+// isTimedCall reports whether other statements can tell when a node is evaluated.
+func (s source) isTimedCall(n *pg.Node) bool {
+	call := n.GetFuncCall()
+	if call == nil {
+		return false
+	}
+	schema, name := tree.Name(call.Funcname)
+	return slices.ContainsFunc(s.catalog.Candidates(s.path, schema, name, len(call.Args)), func(f *catalog.Function) bool {
+		return f.Volatility == catalog.Volatile && (f.Stores || s.catalog.UsesTables(f.Footprint))
 	})
 }
 

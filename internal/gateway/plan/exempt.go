@@ -135,6 +135,9 @@ func (a *analysis) blindByLocks(bound *scope.Statement) bool {
 func (a *analysis) exempt(step *physical.Step, bound *scope.Statement, byLocks bool) {
 	part := a.part(bound, nil)
 	step.Blind = byLocks && a.blindByLocks(bound) || part.blind()
+	if a.reach.Code {
+		step.Sees, step.Changes = part.seenAsAtStart(), a.catalog.Tables(part.traits(part.node).footprint, catalog.Writes)
+	}
 	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved() && all.Proved() {
 		step.Unread = all.Reads.Without(own.Reads)
 	}

@@ -13,6 +13,9 @@ import (
 )
 
 func (b *builder) planWrite(node *pg.Node) (fragment, error) {
+	if err := b.spellStars(node.GetInsertStmt()); err != nil {
+		return fragment{}, err
+	}
 	bound, err := b.bind(node)
 	if err != nil {
 		return fragment{}, err
@@ -40,6 +43,29 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 		return b.changeKeys(bound, b.distributedWrites(q))
 	}
 	return b.try(node, b.distributedWrites(q)...)
+}
+
+// spellStars gives each field of (row).* in VALUES an item of its own. PostgreSQL too evaluates the row once for each.
+func (b *builder) spellStars(insert *pg.InsertStmt) error {
+	for _, row := range valuesOf(insert) {
+		for i, item := range slices.Backward(row.Items) {
+			if !tree.IsStar(item) {
+				continue
+			}
+			whole := tree.Query([]*pg.Node{tree.Target("", item)})
+			columns, err := b.describe(tree.Node(whole))
+			if err != nil {
+				return err
+			}
+			var fields []*pg.Node
+			for n := range columns {
+				field := tree.Query([]*pg.Node{tree.Target("", tree.Ref(inputColumn(n)))}, tree.Subquery(tree.Clone(whole), "sluice_row", inputColumns(len(columns))...))
+				fields = append(fields, &pg.Node{Node: &pg.Node_SubLink{SubLink: &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: tree.Node(field)}}})
+			}
+			row.Items = slices.Concat(row.Items[:i], fields, row.Items[i+1:])
+		}
+	}
+	return nil
 }
 
 // distributedWrites returns the strategies for a write to a distributed table.

@@ -30,20 +30,23 @@ func (srv *Server) answerGateway(question string) json.RawMessage {
 	return answer
 }
 
+// surveyLimit is how long a view waits for other nodes.
+const surveyLimit = 5 * time.Second
+
 // survey runs a question to other nodes, within surveyLimit.
-func (s *session) survey(ask func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(s.env.Context, surveyLimit)
+func (o observer) survey(ask func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(o.ctx, surveyLimit)
 	defer cancel()
 	if err := ask(ctx); err != nil {
-		return cmp.Or(context.Cause(s.env.Context), error(sqlerr.New("08006", "%v", err)))
+		return cmp.Or(context.Cause(o.ctx), error(sqlerr.New("08006", "%v", err)))
 	}
 	return nil
 }
 
 // askForTimings returns the sums of all gateways.
-func (s *session) askForTimings(question string) (timings []meter.Timing, _ error) {
-	err := s.survey(func(ctx context.Context) error {
-		answers, err := s.server.config.Shards.AskGateways(ctx, question)
+func (o observer) askForTimings(question string) (timings []meter.Timing, _ error) {
+	err := o.survey(func(ctx context.Context) error {
+		answers, err := o.server.config.Shards.AskGateways(ctx, question)
 		for _, answer := range answers {
 			var more []meter.Timing
 			err = cmp.Or(err, json.Unmarshal(answer, &more))
@@ -55,15 +58,15 @@ func (s *session) askForTimings(question string) (timings []meter.Timing, _ erro
 }
 
 // statementsView serves "statements" and "gateway_statements".
-func (s *session) statementsView(name string) (records []record, err error) {
-	if err := s.needMonitor(name); err != nil {
+func (o observer) statementsView(name string) (records []record, err error) {
+	if err := o.needMonitor(name); err != nil {
 		return nil, err
 	}
 	var timings []meter.Timing
 	if name == "statements" {
-		timings, err = s.askForTimings(readStatements)
+		timings, err = o.askForTimings(readStatements)
 	} else {
-		timings = s.server.shapes.Timings()
+		timings = o.server.shapes.Timings()
 	}
 	for _, t := range timings {
 		records = append(records, record{
@@ -75,27 +78,27 @@ func (s *session) statementsView(name string) (records []record, err error) {
 }
 
 // reset runs sluice.reset_statements or pg_stat_reset.
-func (s *session) reset(function string) (err error) {
+func (o observer) reset(function string) (err error) {
 	switch {
-	case s.path.role != operator:
+	case o.role != operator:
 		err = sqlerr.New("42501", "permission denied for function %s", function)
 	case function == "reset_statements":
-		_, err = s.askForTimings(resetStatements)
+		_, err = o.askForTimings(resetStatements)
 	default:
-		_, err = s.askShards("SELECT pg_catalog.pg_stat_reset()")
+		_, err = o.askShards("SELECT pg_catalog.pg_stat_reset()")
 	}
 	return err
 }
 
 // askShards returns the one value that a query gives the superuser on each shard.
-func (s *session) askShards(sql string) ([][]byte, error) {
-	values := make([][]byte, s.env.Catalog.Shards)
-	return values, s.survey(func(ctx context.Context) error {
+func (o observer) askShards(sql string) ([][]byte, error) {
+	values := make([][]byte, o.catalog.Shards)
+	return values, o.survey(func(ctx context.Context) error {
 		var asking errgroup.Group
 		for shard := range values {
 			asking.Go(func() error {
 				statement := shardwire.Statement{SQL: sql, Bind: pgwire.TextBind(), Access: shardwire.Harmless}
-				messages, _, err := s.server.config.Shards.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{statement}})
+				messages, _, err := o.server.config.Shards.Read(ctx, shard, shardwire.Request{Statements: []shardwire.Statement{statement}})
 				if err != nil {
 					return err
 				}
@@ -111,8 +114,8 @@ func (s *session) askShards(sql string) ([][]byte, error) {
 }
 
 // estimates serves plan.Estimates.
-func (s *session) estimates() ([]byte, error) {
-	shards, err := s.askShards("SELECT sluice.estimates()")
+func (o observer) estimates() ([]byte, error) {
+	shards, err := o.askShards("SELECT sluice.estimates()")
 	if err != nil {
 		return nil, err
 	}
@@ -120,13 +123,13 @@ func (s *session) estimates() ([]byte, error) {
 }
 
 // tableStatistics returns shard 0's rows of one of PostgreSQL's views, as JSON, with the other shards' counts added.
-func (s *session) tableStatistics(view string) ([]byte, error) {
-	shards, err := s.askShards("SELECT coalesce(pg_catalog.json_agg(v), '[]') FROM pg_catalog." + view + " v")
+func (o observer) tableStatistics(view string) ([]byte, error) {
+	shards, err := o.askShards("SELECT coalesce(pg_catalog.json_agg(v), '[]') FROM pg_catalog." + view + " v")
 	if err != nil {
 		return nil, err
 	}
 	return meter.SumTables(shards, func(oid uint32) (spread, copied bool) {
-		r := s.env.Catalog.RelationByOID(oid)
+		r := o.catalog.RelationByOID(oid)
 		return r != nil && r.Spread(), r != nil && r.Kind == catalog.Reference
 	})
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -42,7 +41,7 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 		s.unlockAll()
 		return "", nil
 	case "reset_statements", "reset_tables":
-		return "", s.reset(c.Function)
+		return "", s.observer().reset(c.Function)
 	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()
@@ -55,9 +54,9 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	case c.Function == "transaction_outcome":
 		return s.outcome(*arg)
 	case c.Function == "cancel_session":
-		return s.signal(*arg, errCanceled)
+		return s.observer().signal(*arg, errCanceled)
 	}
-	return s.signal(*arg, errTerminated)
+	return s.observer().signal(*arg, errTerminated)
 }
 
 func (s *session) outcome(text string) (string, error) {
@@ -71,96 +70,15 @@ func (s *session) outcome(text string) (string, error) {
 	return string(outcome), why(ctx, err)
 }
 
-// signal interrupts another session of this gateway, and reports whether there is one with that pid.
-func (s *session) signal(pid string, cause error) (bool, error) {
-	n, err := strconv.ParseInt(strings.TrimSpace(pid), 10, 32)
-	if err != nil {
-		return false, sqlerr.New("22P02", `invalid input syntax for type integer: "%s"`, pid)
-	}
-	other := s.server.session(uint32(n))
-	switch {
-	case other == nil:
-		return false, nil
-	case !s.oversees(other):
-		return false, sqlerr.New("42501", "permission denied to signal a session of another role")
-	}
-	other.interrupt(cause)
-	return true, nil
-}
-
-func (s *session) oversees(other *session) bool {
-	role := s.env.Catalog.Role(s.path.role)
-	return s.path.role == operator || role != nil && role.OID == other.userOID
-}
-
-// monitors reports whether the session may see all roles' statements.
-func (s *session) monitors() bool {
-	role := s.env.Catalog.Role(s.path.role)
-	return s.path.role == operator || role != nil && role.Monitors
-}
-
-// record is a row of one of the gateway's views, by column name.
-type record = map[string]any
-
-func (s *session) view(name string) (records []record, err error) {
-	switch name {
-	case "stats":
-		for _, stat := range s.server.stats() {
-			records = append(records, record{"name": stat.Name, "value": stat.Value})
-		}
-		return records, nil
-	case plan.PreparedStatements:
-		return s.preparedView(), nil
-	case "latency":
-		return latencyView(), nil
-	case "waits":
-		return waitsView(), nil
-	case "restarts":
-		return s.restartsView(), nil
-	case "statements", "gateway_statements":
-		return s.statementsView(name)
-	case "lock_waits":
-		return s.lockWaitsView()
-	}
-	return s.sessionsView(name), nil
-}
-
-// sessionsView serves "sessions" and "transactions".
-func (s *session) sessionsView(name string) (records []record) {
-	for _, other := range s.server.all() {
-		other.monitor.mu.Lock()
-		a := other.monitor.activity
-		other.monitor.mu.Unlock()
-		a.id.Seq = cmp.Or(other.monitor.running.Load(), a.id.Seq)
-		if name == "transactions" && a.began.IsZero() {
-			continue
-		}
-		record := map[string]any{"pid": int32(other.key.PID), "role": nameOf(s.env.Catalog, other.userOID, ""), "application_name": a.application, "state": a.state()}
-		// An id is enough to abort a transaction, and a statement may hold secrets.
-		if s.oversees(other) || s.monitors() {
-			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since
-			record["transaction_id"], record["query"] = a.id.String(), shorten(a.query)
-			record["isolation"], record["started"], record["silent_retries"] = a.isolation, a.began, int32(a.retries)
-		}
-		records = append(records, record)
-	}
-	return records
-}
-
-func (a activity) state() string {
-	switch {
-	case a.active:
-		return "active"
-	case a.failed:
-		return "idle in transaction (aborted)"
-	case !a.began.IsZero():
-		return "idle in transaction"
-	}
-	return "idle"
-}
-
 func shorten(query string) string {
 	return strings.Clone(strings.ToValidUTF8(query[:min(len(query), maxShownQuery)], ""))
+}
+
+func (s *session) view(name string) ([]record, error) {
+	if name == plan.PreparedStatements {
+		return s.preparedView(), nil
+	}
+	return s.observer().view(name)
 }
 
 // viewRows returns a view's rows with their values in the order of its columns.
@@ -181,14 +99,14 @@ type host struct{ *session }
 
 func (h host) View(name string) ([]byte, error) {
 	if name == plan.Estimates {
-		return h.estimates()
+		return h.observer().estimates()
 	}
 	if name == plan.FeedPosition {
 		at, err := h.server.feed.Position(h.env.Context)
 		return []byte(at.String()), why(h.env.Context, err)
 	}
 	if plan.IsTableStatistics(name) {
-		return h.tableStatistics(name)
+		return h.observer().tableStatistics(name)
 	}
 	records, err := h.view(name)
 	if err != nil {

@@ -177,25 +177,33 @@ func spell(value []byte, oid uint32) (text []byte, ok bool) {
 
 // withConstants returns a step's format. The parameter after those with values is the token, which code could read in a statement's text.
 func withConstants(sql string, values [][]byte, types []uint32) string {
-	var out strings.Builder
-	done := 0
-	for t := sqltext.Scan(sql, 0); t.Kind != sqltext.End; t = sqltext.Scan(sql, t.End) {
-		if t.Kind != sqltext.Param {
-			continue
+	return sqltext.ReplaceParams(escapeFormat(sql), func(n int) string {
+		if n < 1 || n > len(values) {
+			return "($1)"
 		}
-		constant := "$1"
-		if i := t.ParamNumber(sql) - 1; i >= 0 && i < len(values) {
-			if constant = "NULL"; values[i] != nil {
-				constant = escapeFormat(sqltext.Literal(string(values[i])))
-			}
-			if typeAt(types, i) != 0 {
-				constant += "::" + typeName(i)
-			}
+		constant := "NULL"
+		if values[n-1] != nil {
+			constant = escapeFormat(sqltext.Literal(string(values[n-1])))
 		}
-		out.WriteString(escapeFormat(sql[done:t.Start]) + "(" + constant + ")")
-		done = t.End
-	}
-	return out.String() + escapeFormat(sql[done:])
+		if typeAt(types, n-1) != 0 {
+			constant += "::" + typeName(n-1)
+		}
+		return "(" + constant + ")"
+	})
+}
+
+// withDeclarations gives a call's parameters the modifiers and collations of their variables.
+func withDeclarations(sql string, declarations []string) string {
+	return sqltext.ReplaceParams(sql, func(n int) string {
+		switch parameter := "$" + strconv.Itoa(n); {
+		case n < 1 || n > len(declarations) || declarations[n-1] == "":
+			return parameter
+		case strings.Contains(declarations[n-1], " COLLATE "): // a subquery makes it implicit, as a variable's is
+			return "(SELECT " + parameter + declarations[n-1] + ")"
+		default:
+			return "(" + parameter + declarations[n-1] + ")"
+		}
+	})
 }
 
 func escapeFormat(text string) string { return strings.ReplaceAll(text, "%", "%%") }

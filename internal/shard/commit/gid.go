@@ -25,6 +25,8 @@ type GID struct {
 type Cover struct {
 	Tables TableFilter
 	Keys   KeyFilter
+	// Lacks has the bits that are in none of its tables' marks. It tells apart the tables that share a bit in Tables.
+	Lacks uint64
 }
 
 // TableFilter has a bit for each table, which others share.
@@ -41,7 +43,7 @@ func tableFilter(tables shardwire.Tables) (f TableFilter) {
 	for oid := range tables.OIDs() {
 		if pseudoTables.Has(oid) {
 			f |= 1 << (shared - 1 + oid)
-		} else {
+		} else if !shardwire.Definitions.Has(oid) { // no statement names that, and it would take some table's bit
 			f |= 1 << (oid % shared)
 		}
 	}
@@ -50,7 +52,41 @@ func tableFilter(tables shardwire.Tables) (f TableFilter) {
 
 var pseudoTables = shardwire.Notifications.With(shardwire.UnknownTables).With(shardwire.Catalogs)
 
-func (c *Cover) meets(tables shardwire.Tables) bool { return c.Tables&tableFilter(tables) != 0 }
+// markOf returns a table's four bits in a Bloom filter.
+func markOf(oid uint32) (mark uint64) {
+	hash := uint64(oid) * 0x9e3779b97f4a7c15
+	for range 4 {
+		mark |= 1 << (hash >> 58)
+		hash <<= 6
+	}
+	return mark
+}
+
+func lackedBy(tables shardwire.Tables) uint64 {
+	if tables.Endless() {
+		return 0
+	}
+	lacks := ^uint64(0)
+	for oid := range tables.OIDs() {
+		lacks &^= markOf(oid)
+	}
+	return lacks
+}
+
+func (c *Cover) meets(tables shardwire.Tables) bool {
+	if tables.Meets(shardwire.Definitions) && c.Lacks&markOf(firstOf(shardwire.Definitions)) == 0 { // only its mark tells of that
+		return true
+	}
+	if tables.Endless() {
+		return c.Tables&tableFilter(tables) != 0
+	}
+	for oid := range tables.OIDs() {
+		if c.Lacks&markOf(oid) == 0 && c.Tables&tableFilter(shardwire.Table(oid)) != 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // KeyFilter is a Bloom filter of shard keys, small enough for a GID.
 type KeyFilter [6]uint64
@@ -91,6 +127,7 @@ func (f *KeyFilter) overlaps(keys shardwire.Keys) bool {
 // CoverOf returns one that stands for a footprint.
 func CoverOf(f *Footprint) (c Cover) {
 	c.Tables = tableFilter(f.writes) | tableFilter(f.locks)
+	c.Lacks = lackedBy(f.writes) & lackedBy(f.locks)
 	for i := range f.touches {
 		c.Keys.add(f.touches[i].Keys)
 	}
@@ -113,6 +150,7 @@ func (g *GID) footprint() Footprint {
 	return f
 }
 
+// coverBytes leaves out Lacks, which follows unless it is zero. Earlier releases wrote none.
 const coverBytes = 8 + 8*len(KeyFilter{})
 
 // Append appends the name. It has only letters, digits, '-', '_' and ':', so it needs no escaping in SQL.
@@ -122,12 +160,15 @@ func (g *GID) Append(b []byte) []byte {
 		b = strconv.AppendUint(append(b, ':'), n, 10)
 	}
 	b = strconv.AppendBool(append(b, ':'), g.ChangesSchema)
-	if g.Tables == everyTable && g.Keys == everyKey {
+	if g.Tables == everyTable && g.Keys == everyKey && g.Lacks == 0 {
 		return b
 	}
-	cover := binary.BigEndian.AppendUint64(make([]byte, 0, coverBytes), uint64(g.Tables))
+	cover := binary.BigEndian.AppendUint64(make([]byte, 0, coverBytes+8), uint64(g.Tables))
 	for _, word := range g.Keys {
 		cover = binary.BigEndian.AppendUint64(cover, word)
+	}
+	if g.Lacks != 0 {
+		cover = binary.BigEndian.AppendUint64(cover, g.Lacks)
 	}
 	return base64.RawURLEncoding.AppendEncode(append(b, ':'), cover)
 }
@@ -136,17 +177,20 @@ func (g GID) String() string { return string(g.Append(nil)) }
 
 // ParseGID reads what Append wrote.
 func ParseGID(s string) (GID, error) {
-	g := GID{Cover: Cover{everyTable, everyKey}}
+	g := GID{Cover: Cover{Tables: everyTable, Keys: everyKey}}
 	fields := strings.Split(s, ":")
 	if len(fields) >= 6 {
 		// Whatever fails to parse fails the comparison below.
 		g.Attempt.ID, _ = txid.Parse(fields[1])
 		_, _ = fmt.Sscan(strings.Join(fields[2:6], " "), &g.Attempt.N, &g.Home, &g.HomeTerm, &g.ChangesSchema)
 	}
-	if cover, err := base64.RawURLEncoding.DecodeString(fields[len(fields)-1]); err == nil && len(cover) == coverBytes {
+	if cover, err := base64.RawURLEncoding.DecodeString(fields[len(fields)-1]); err == nil && len(cover) >= coverBytes {
 		g.Tables = TableFilter(binary.BigEndian.Uint64(cover))
 		for i := range g.Keys {
 			g.Keys[i] = binary.BigEndian.Uint64(cover[8+8*i:])
+		}
+		if len(cover) == coverBytes+8 {
+			g.Lacks = binary.BigEndian.Uint64(cover[coverBytes:])
 		}
 	}
 	if g.String() != s {

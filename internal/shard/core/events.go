@@ -21,8 +21,10 @@ const (
 	Durable
 	// Confirmed says that no later term had begun when Round did.
 	Confirmed
-	// Paused says that no commit may become visible before Until. Zero ends a pause.
-	Paused
+	// CutAnnounced holds back the commits after At. CutPassed says that the oracle has passed At, and CutEnded lets them go.
+	CutAnnounced
+	CutPassed
+	CutEnded
 	// Swept says that the strays of a Split have been deleted.
 	Swept
 
@@ -73,7 +75,7 @@ type Event struct {
 	Xid        uint64
 	LSN        wal.LSN
 	Round      confirm.Round
-	Until      time.Duration
+	At         timestamp.Timestamp
 	Cleared    bool
 }
 

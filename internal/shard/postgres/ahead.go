@@ -30,7 +30,7 @@ const (
 var readPatience = time.Second
 
 // noteLed takes a stopped server's control file, before anything writes that, and after its files have been measured.
-func (s *Server) noteLed(c control) error {
+func (s *soundness) noteLed(c control) error {
 	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
 		file, err := s.root.Stat(controlFile)
 		if err != nil {
@@ -44,7 +44,7 @@ func (s *Server) noteLed(c control) error {
 	return nil
 }
 
-func (s *Server) forgetLed() error {
+func (s *soundness) forgetLed() error {
 	s.led, s.ahead = false, nil
 	return s.removeMark(ledMark)
 }
@@ -57,7 +57,7 @@ type reading struct {
 }
 
 // checkPages condemns a fenced former primary whose files are ahead of its position. What takes longer than a moment is left to awaitPages.
-func (s *Server) checkPages(ctx context.Context, at wal.Position) error {
+func (s *soundness) checkPages(ctx context.Context, at wal.Position) error {
 	p := s.running.Load()
 	if !s.Unread() {
 		return nil
@@ -83,7 +83,7 @@ func (s *Server) checkPages(ctx context.Context, at wal.Position) error {
 	}
 }
 
-func (s *Server) startReading(p *process, at wal.Position) *reading {
+func (s *soundness) startReading(p *process, at wal.Position) *reading {
 	mark, _ := s.root.ReadFile(ledMark)
 	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
 	r := &reading{done: make(chan struct{})}
@@ -95,14 +95,14 @@ func (s *Server) startReading(p *process, at wal.Position) *reading {
 }
 
 // Unread reports whether a fenced member must wait for its files to be read before it leads, follows or rewinds.
-func (s *Server) Unread() bool {
+func (s *soundness) Unread() bool {
 	p := s.running.Load()
 	return s.led && p != nil && !p.pagesChecked
 }
 
 // awaitPages judges what the reading has found. PostgreSQL fills a new file before it flushes the WAL,
 // so only the catalog can tell. If a standby takes no logins, that is left to its promotion, or it takes a new copy.
-func (s *Server) awaitPages(ctx context.Context) error {
+func (s *soundness) awaitPages(ctx context.Context) error {
 	if !s.Unread() {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (s *Server) awaitPages(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *Server) judgeAhead(ctx context.Context) error {
+func (s *soundness) judgeAhead(ctx context.Context) error {
 	for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
 		if finished, err := damage.Finished(ctx, s.search, s.ahead[0]); err != nil {
 			return err
@@ -147,13 +147,13 @@ func (s *Server) judgeAhead(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) condemnAhead(name string) error {
+func (s *soundness) condemnAhead(name string) error {
 	return s.condemn(fmt.Sprintf("its WAL ends at %s, and %s has later changes", s.fencedAt, name))
 }
 
 // firstPrepared returns one of the files that a prepared transaction has made or dropped. No catalog has a new one yet,
 // but all its WAL came before the transaction's state, which names it as the log does.
-func (s *Server) firstPrepared(at wal.Position, names []string) (found string, err error) {
+func (s *soundness) firstPrepared(at wal.Position, names []string) (found string, err error) {
 	if len(names) == 0 {
 		return "", nil
 	}
@@ -186,7 +186,7 @@ func (s *Server) firstPrepared(at wal.Position, names []string) (found string, e
 }
 
 // unsure fails for a former primary whose files may hold changes that its WAL has lost.
-func (s *Server) unsure(ctx context.Context) error {
+func (s *soundness) unsure(ctx context.Context) error {
 	switch err := s.awaitPages(ctx); {
 	case err != nil:
 		return err

@@ -134,6 +134,7 @@ func TestFormerPrimaryWithATornLogIsNotDamaged(t *testing.T) {
 	torn := must(wal.ParseLSN(a.sql("SELECT pg_logical_emit_message(true, 'torn', repeat('x', 40000)) - 20000")))
 	a.sql("SELECT pg_logical_emit_message(true, 'behind', repeat('x', 20000))")
 	a = a.restartNode()
+	check(a.root.RemoveAll(writtenMark)) // it may have noted the flush, which a write that is torn never has
 	a.overwrite(segmentFile(2, torn), int64(torn%wal.SegmentSize/wal.PageSize), make([]byte, wal.PageSize))
 	a.fence()
 	b.promote(3)

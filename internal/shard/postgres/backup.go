@@ -34,13 +34,13 @@ func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 }
 
 // Files returns the data directory, for reading.
-func (s *Server) Files() fs.FS {
+func (s *storage) Files() fs.FS {
 	files, _ := fs.Sub(s.root.FS(), dataDir) // the name is valid
 	return files
 }
 
 // Unpack makes the data directory of a server that has none from a base backup.
-func (s *Server) Unpack(files *tar.Reader) error {
+func (s *storage) Unpack(files *tar.Reader) error {
 	if err := s.mkdir(dataDir); err != nil {
 		return err
 	}
@@ -67,11 +67,11 @@ func (s *Server) Unpack(files *tar.Reader) error {
 	}
 }
 
-func (s *Server) mkdir(name string) error {
+func (s *storage) mkdir(name string) error {
 	return cmp.Or(s.root.MkdirAll(name, 0o700), s.give(name))
 }
 
-func (s *Server) create(name string, content io.Reader) error {
+func (s *storage) create(name string, content io.Reader) error {
 	file, err := s.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (s *Server) create(name string, content io.Reader) error {
 }
 
 // AddWAL gives a stopped server the start of a segment. The rest is empty, which ends recovery.
-func (s *Server) AddWAL(name string, start []byte) error {
+func (s *storage) AddWAL(name string, start []byte) error {
 	return s.create(walDir+"/"+name, io.MultiReader(bytes.NewReader(start), bytes.NewReader(make([]byte, wal.SegmentSize-len(start)))))
 }
 

@@ -12,13 +12,13 @@ import (
 
 // CheckUp looks for lost files, which then show in Damage. It fails with ErrDamaged if rows are missing that no
 // statement would miss. PostgreSQL must have replayed all the WAL that it had when it started.
-func (s *Server) CheckUp(ctx context.Context) error {
+func (s *soundness) CheckUp(ctx context.Context) error {
 	_, err := s.checkUp(ctx)
 	return err
 }
 
 // checkUp also returns a file that is missing, if there is one.
-func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
+func (s *soundness) checkUp(ctx context.Context) (missing string, err error) {
 	p := s.running.Load()
 	if p == nil {
 		return "", errNotRunning
@@ -38,25 +38,25 @@ func (s *Server) checkUp(ctx context.Context) (missing string, err error) {
 }
 
 // hasOwnWAL reports whether the log may end with records that this member has written and no other has.
-func (s *Server) hasOwnWAL() bool { return s.log.Load() != nil || s.exists(ledMark) }
+func (s *soundness) hasOwnWAL() bool { return s.log.Load() != nil || s.exists(ledMark) }
 
 // FilesShrank looks at the sizes of the clients' files, and reports whether a CheckUp has one to judge.
-func (s *Server) FilesShrank() bool {
+func (s *soundness) FilesShrank() bool {
 	p := s.running.Load()
 	return p != nil && p.extents.Shrank()
 }
 
 // watchesFiles reports whether a primary stops for a missing file. In a shard of one there is no better copy.
-func (s *Server) watchesFiles() bool { return s.Guarded && s.Replicated }
+func (s *soundness) watchesFiles() bool { return s.Guarded && s.Replicated }
 
 // KeepsFiles reports that a primary has had all its files so far, so that stored code has caught no error for one. It is cheap.
-func (s *Server) KeepsFiles() bool {
+func (s *soundness) KeepsFiles() bool {
 	log := s.log.Load()
 	return log != nil && log.tracker.KeepsFiles()
 }
 
 // IsBusy reports whether searches for damage should give way to clients.
-func (s *Server) IsBusy() bool {
+func (s *soundness) IsBusy() bool {
 	p := s.running.Load()
 	return p != nil && p.tracker.IsBusy()
 }
@@ -72,7 +72,7 @@ func lacksDatabase(err error) bool {
 
 // checkReplay makes a fenced standby's first checkup, since after another restart nothing would show what its replay has made anew.
 // It makes another if a file has shrunk.
-func (s *Server) checkReplay(ctx context.Context) error {
+func (s *soundness) checkReplay(ctx context.Context) error {
 	p := s.running.Load()
 	if state, _ := p.log.current(); !state.readable || p.checked && !s.FilesShrank() {
 		return nil
@@ -89,13 +89,22 @@ func (s *Server) checkReplay(ctx context.Context) error {
 
 // HasTransactionOlderThan looks at the transactions of clients, and not at the node's own.
 func (s *Server) HasTransactionOlderThan(ctx context.Context, age time.Duration) (bool, error) {
+	return s.hasOldTransaction(ctx, age, "true")
+}
+
+// HasWriterOlderThan is HasTransactionOlderThan for those that lock a table for more than reading.
+func (s *Server) HasWriterOlderThan(ctx context.Context, age time.Duration) (bool, error) {
+	return s.hasOldTransaction(ctx, age, "pid IN (SELECT pid FROM pg_locks WHERE locktype = 'relation' AND mode <> 'AccessShareLock')")
+}
+
+func (s *Server) hasOldTransaction(ctx context.Context, age time.Duration, condition string) (bool, error) {
 	conn, err := s.connect(ctx, "")
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close(ctx)
 	row, err := query(ctx, conn, fmt.Sprintf(`SELECT 1 FROM pg_stat_activity
-		WHERE backend_type = 'client backend' AND usename <> 'postgres' AND xact_start < now() - interval '%d ms'`, age.Milliseconds()))
+		WHERE backend_type = 'client backend' AND usename <> 'postgres' AND xact_start < now() - interval '%d ms' AND %s`, age.Milliseconds(), condition))
 	return row != nil, err
 }
 

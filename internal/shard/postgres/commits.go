@@ -26,7 +26,7 @@ type endings struct {
 }
 
 // lostCommit returns a transaction that the commit log calls committed and a fenced server's WAL does not, or zero.
-func (s *Server) lostCommit(at wal.Position) (uint32, error) {
+func (s *soundness) lostCommit(at wal.Position) (uint32, error) {
 	redo, err := s.redo()
 	if err != nil {
 		return 0, err
@@ -53,7 +53,7 @@ func (s *Server) lostCommit(at wal.Position) (uint32, error) {
 }
 
 // recordBefore returns the start of a record one or two segments before another, or as far back as the log reaches.
-func (s *Server) recordBefore(end wal.Position, record wal.LSN) wal.LSN {
+func (s *soundness) recordBefore(end wal.Position, record wal.LSN) wal.LSN {
 	log, release, err := s.stoppedLog(end)
 	if err != nil {
 		return record
@@ -69,7 +69,7 @@ func (s *Server) recordBefore(end wal.Position, record wal.LSN) wal.LSN {
 }
 
 // committedAmong returns those that the commit log's files call committed, of some transactions and of all from next on.
-func (s *Server) committedAmong(some []uint32, next uint32) (found []uint32, err error) {
+func (s *soundness) committedAmong(some []uint32, next uint32) (found []uint32, err error) {
 	files := map[uint32][]byte{}
 	look := func(xid uint32) (exists bool) {
 		const committed = 1

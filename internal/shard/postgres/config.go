@@ -134,7 +134,7 @@ func IsLoopback(addr string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func (s *Server) password() string { return s.Secret.Password("replication") }
+func (s *storage) password() string { return s.Secret.Password("replication") }
 
 // endpoint says how to reach another member's PostgreSQL. It has no password, since it shows on command lines and in the log.
 func endpoint(named string) string {
@@ -202,7 +202,7 @@ func (s *Server) configure(layers ...map[string]string) error {
 	return nil
 }
 
-func (s *Server) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
+func (s *storage) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
 
 func (s *Server) base() map[string]string {
 	maxWAL := s.maxWALMB()

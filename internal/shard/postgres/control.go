@@ -15,7 +15,7 @@ const controlFile = dataDir + "/global/pg_control"
 // control is the control file, as pg_controldata labels it.
 type control map[string]string
 
-func (s *Server) readControl(ctx context.Context) (control, error) {
+func (s *storage) readControl(ctx context.Context) (control, error) {
 	out, err := s.run(ctx, "pg_controldata", "-D", inherited+dataDir)
 	if err != nil {
 		if strings.Contains(err.Error(), "pg_control\"") && !hardship.MatchString(err.Error()) {

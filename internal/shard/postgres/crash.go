@@ -17,7 +17,7 @@ func (p *progress) noteCrash(text string) {
 
 // FirstDead returns the process id of the backend whose death has crashed the latest PostgreSQL, or 0 if the log
 // names none. It waits for one until ctx ends. If that has ended already, it only reads what has been logged.
-func (s *Server) FirstDead(ctx context.Context) int {
+func (s *supervisor) FirstDead(ctx context.Context) int {
 	log := s.latest.Load().log
 	state, err := log.await(ctx, func(state progress) bool { return state.firstDead != 0 })
 	if err != nil {

@@ -8,7 +8,28 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
+
+// soundness looks for damage to the files, mends what it can, and condemns them for the rest.
+// It cannot promote a server, follow another or replace the data.
+type soundness struct {
+	supervisor
+	// condemned stands in for the hollowMark, which a bad disk may not take.
+	condemned atomic.Bool
+	// guardRefusal is why this machine allows no guard.
+	guardRefusal atomic.Pointer[string]
+	// scrubbed means that some process has had a scrub.
+	scrubbed bool
+	// mended means that it has looked for torn pages.
+	mended bool
+	// search is the latest, until it is closed.
+	search *search
+	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
+	vouching atomic.Int64
+	owed
+	tail
+}
 
 // entry is one message of PostgreSQL's log.
 type entry struct {
@@ -21,8 +42,8 @@ type entry struct {
 var fileCodes = []string{"58P01", "58030", "42501", "42809", "XX001", "XX002"}
 
 var (
-	// storage is where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
-	storage = []string{"md.c", "bufmgr.c", "bufpage.c", "slru.c", "relmapper.c", "nbtpage.c", "hashutil.c", "gistutil.c", "basebackup.c", "miscinit.c", "twophase.c"}
+	// storageSources are where PostgreSQL reads its data's own files. A client can raise any code and text, but not from there.
+	storageSources = []string{"md.c", "bufmgr.c", "bufpage.c", "slru.c", "relmapper.c", "nbtpage.c", "hashutil.c", "gistutil.c", "basebackup.c", "miscinit.c", "twophase.c"}
 	// elsewhere matches where it reads files that a new copy would not replace.
 	elsewhere = regexp.MustCompile(`, (dfmgr|pqcomm|hba|dsm_impl|pg_shmem|sysv_shmem|guc|guc-file)\.c:`)
 	// lostDatabase matches the failures to open a database that have other codes. No client can raise their severity.
@@ -54,12 +75,12 @@ func (e entry) showsDamage(location string) bool {
 // IsDamage reports whether a backend's error, raised in the given source file, is of a fault in the data's files.
 func IsDamage(code, source, message string) bool {
 	const insufficientPrivilege = "42501" // also a role's lack of rights
-	return slices.Contains(fileCodes, code) && slices.Contains(storage, source) && !beyondEnd.MatchString(message) &&
+	return slices.Contains(fileCodes, code) && slices.Contains(storageSources, source) && !beyondEnd.MatchString(message) &&
 		(code != insufficientPrivilege || strings.HasSuffix(message, "Permission denied"))
 }
 
 // ShowsCut reports whether a backend's error is of a read behind a file's end where the WAL has put a page. It notes that damage.
-func (s *Server) ShowsCut(_ context.Context, source, message string) bool {
+func (s *soundness) ShowsCut(_ context.Context, source, message string) bool {
 	match, p := beyondEnd.FindStringSubmatch(message), s.running.Load()
 	if source != "md.c" || match == nil || p == nil {
 		return false
@@ -72,7 +93,7 @@ func (s *Server) ShowsCut(_ context.Context, source, message string) bool {
 }
 
 // Damage returns the first sign that the data directory is damaged, from then until it is replaced.
-func (s *Server) Damage() error {
+func (s *supervisor) Damage() error {
 	if p := s.running.Load(); p != nil {
 		if state, _ := p.log.current(); state.damage != "" {
 			s.damage.CompareAndSwap(nil, &state.damage)
@@ -85,14 +106,14 @@ func (s *Server) Damage() error {
 }
 
 // Condemned reports whether the damage is this disk's own: it has lost what it once held, which no copy can have brought.
-func (s *Server) Condemned() bool { return s.condemned.Load() }
+func (s *soundness) Condemned() bool { return s.condemned.Load() }
 
 // condemn takes the member out of service and of all elections, until its data is replaced. It returns the damage.
-func (s *Server) condemn(sign string) error {
+func (s *soundness) condemn(sign string) error {
 	return errors.Join(fmt.Errorf("%w: %s", ErrDamaged, sign), s.markCondemned(sign))
 }
 
-func (s *Server) markCondemned(sign string) error {
+func (s *soundness) markCondemned(sign string) error {
 	s.damage.CompareAndSwap(nil, &sign)
 	s.condemned.Store(true)
 	if p := s.running.Load(); p != nil {
@@ -105,7 +126,7 @@ func (s *Server) markCondemned(sign string) error {
 }
 
 // Explain adds to a failure the damage that PostgreSQL has just logged, if any.
-func (s *Server) Explain(ctx context.Context, failure error) error {
+func (s *soundness) Explain(ctx context.Context, failure error) error {
 	if p := s.running.Load(); p != nil {
 		_ = p.log.mark(ctx) // if the log has ended, all of it has been read
 	}
@@ -129,7 +150,7 @@ var parts = []string{
 }
 
 // lostPart names one that the data directory lacks, if there is one.
-func (s *Server) lostPart() string {
+func (s *soundness) lostPart() string {
 	for _, name := range parts {
 		if !s.exists(dataDir + "/" + name) {
 			return name

@@ -3,12 +3,12 @@ package postgres
 import "golang.org/x/sys/unix"
 
 // TryDisk writes a few bytes durably.
-func (s *Server) TryDisk() error {
+func (s *storage) TryDisk() error {
 	return s.write(trialFile, "Sluice writes this to test the disk.\n", true)
 }
 
 // TryRead reads a few bytes that the kernel's cache does not hold.
-func (s *Server) TryRead() error {
+func (s *storage) TryRead() error {
 	file, err := s.root.Open(dataDir + "/PG_VERSION")
 	if err != nil {
 		return err

@@ -128,7 +128,12 @@ func TestWhatPostgresShrinksIsNoDamage(t *testing.T) {
 			shortened := a.fileOf("shortened")
 			for _, sql := range []string{
 				"COMMIT PREPARED 'kept'", "ROLLBACK PREPARED 'undone'",
-				"DELETE FROM shortened WHERE v > 1000; DELETE FROM emptied; DELETE FROM refilled", "VACUUM shortened, emptied, refilled",
+				"DELETE FROM shortened WHERE v > 1000; DELETE FROM emptied; DELETE FROM refilled",
+			} {
+				a.sql(sql)
+			}
+			a.afterOthers("VACUUM shortened, emptied, refilled")
+			for _, sql := range []string{
 				"INSERT INTO refilled VALUES (1); TRUNCATE truncated; DROP TABLE dropped", "VACUUM FULL rewritten, pg_class",
 				"SELECT pg_switch_wal()", "INSERT INTO other VALUES (3)",
 			} {

@@ -61,7 +61,7 @@ var seesAll = func() bool {
 }()
 
 // asOwner is asOwnerOf for this server's processes. Changing users would be a fifth of the page guard's work.
-func (s *Server) asOwner(look func()) {
+func (s *storage) asOwner(look func()) {
 	if s.owner == nil || seesAll {
 		look()
 	} else {

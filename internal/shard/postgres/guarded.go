@@ -25,7 +25,7 @@ const (
 )
 
 // Guard also returns the reason for a refusal.
-func (s *Server) Guard() (_ GuardState, reason string) {
+func (s *soundness) Guard() (_ GuardState, reason string) {
 	switch refusal := s.guardRefusal.Load(); {
 	case !s.Guarded:
 		return GuardOff, ""
@@ -35,13 +35,13 @@ func (s *Server) Guard() (_ GuardState, reason string) {
 	return GuardOn, ""
 }
 
-func (s *Server) noteGuardRefusal(err error) {
+func (s *soundness) noteGuardRefusal(err error) {
 	s.guardRefusal.Store(new(err.Error()))
 	slog.Warn("PostgreSQL runs without the page guard, so a damaged page may be used before it is found", "reason", err)
 }
 
 // startGuarded starts the postmaster. The goroutine must never unlock its thread.
-func (s *Server) startGuarded(p *process, cmd *exec.Cmd) (err error) {
+func (s *soundness) startGuarded(p *process, cmd *exec.Cmd) (err error) {
 	if state, _ := s.Guard(); state != GuardOn {
 		return cmd.Start()
 	}
@@ -63,7 +63,7 @@ func (s *Server) startGuarded(p *process, cmd *exec.Cmd) (err error) {
 }
 
 // guardFailed ends PostgreSQL as a crash would, since one of its processes waits for good.
-func (s *Server) guardFailed(p *process, err error) {
+func (s *soundness) guardFailed(p *process, err error) {
 	switch damage, isDamage := errors.AsType[guard.Damage](err); {
 	case isDamage:
 		slog.Warn("stopping PostgreSQL, which was about to use a damaged file", "reason", s.condemn(string(damage)))

@@ -25,7 +25,7 @@ import (
 
 // mendTornPages takes a stopped server. It looks once in the node's life, and after a copy or a rewind, which read beside writes.
 // What else is wrong with a file, PostgreSQL will say.
-func (s *Server) mendTornPages(ctx context.Context, c control) error {
+func (s *soundness) mendTornPages(ctx context.Context, c control) error {
 	if !c.hasChecksums() || s.mended && !s.exists(labelFile) {
 		return nil
 	}
@@ -41,7 +41,7 @@ func (s *Server) mendTornPages(ctx context.Context, c control) error {
 
 // mendBuckets gives a right checksum to the torn pages of hash indexes that replay will replace. Vacuum's records name a
 // bucket's first page without an image, only to have it locked, and replay would die of reading it before its image comes.
-func (s *Server) mendBuckets(c control) error {
+func (s *soundness) mendBuckets(c control) error {
 	type block struct {
 		wal.Relation
 		number int
@@ -68,7 +68,7 @@ func (s *Server) mendBuckets(c control) error {
 }
 
 // scanReplay visits the records that a stopped server will replay. Their end is a Fault.
-func (s *Server) scanReplay(c control, visit func(*wal.Record)) error {
+func (s *storage) scanReplay(c control, visit func(*wal.Record)) error {
 	system, _ := strconv.ParseUint(c["Database system identifier"], 10, 64)
 	redo, err := s.replayStart()
 	files, listErr := s.listWAL()
@@ -81,7 +81,7 @@ func (s *Server) scanReplay(c control, visit func(*wal.Record)) error {
 var labelledStart = regexp.MustCompile(`^START WAL LOCATION: (\S+)`)
 
 // replayStart returns where a stopped server's replay will begin. After a copy or a rewind, the control file may name a later point.
-func (s *Server) replayStart() (wal.LSN, error) {
+func (s *storage) replayStart() (wal.LSN, error) {
 	label, err := s.root.ReadFile(labelFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.redo()
@@ -95,7 +95,7 @@ func (s *Server) replayStart() (wal.LSN, error) {
 	return wal.ParseLSN(string(start[1]))
 }
 
-func (s *Server) reseal(name string, page int) error {
+func (s *soundness) reseal(name string, page int) error {
 	file, err := s.root.OpenFile(path.Join(dataDir, name), os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ var mapFile = regexp.MustCompile(`^\d+_(vm|fsm)(\.\d+)?$`)
 
 // mendMaps clears the torn pages of visibility and free space maps, which change without an image. PostgreSQL reads
 // such a page as zeros, which is always right, but leaves it on the disk for each reading and each base backup to call damage.
-func (s *Server) mendMaps(ctx context.Context) error {
+func (s *soundness) mendMaps(ctx context.Context) error {
 	databases, err := s.names(dataDir + "/base")
 	if damage.IsHardship(err) {
 		return err
@@ -143,7 +143,7 @@ func (s *Server) mendMaps(ctx context.Context) error {
 }
 
 // clearTorn writes zeros over the pages that fail their checksums, in a file that nothing else writes.
-func (s *Server) clearTorn(ctx context.Context, name string, buffer []byte) error {
+func (s *soundness) clearTorn(ctx context.Context, name string, buffer []byte) error {
 	file, err := s.root.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ type owed struct {
 const writtenMark = dataDir + "/sluice_flushed"
 
 // keepWrittenMark runs until ctx ends. The mark need not be durable, since the log is.
-func (s *Server) keepWrittenMark(ctx context.Context, p *process) {
+func (s *soundness) keepWrittenMark(ctx context.Context, p *process) {
 	var marked wal.Position
 	for {
 		select {
@@ -51,7 +51,7 @@ func (s *Server) keepWrittenMark(ctx context.Context, p *process) {
 }
 
 // markedWritten returns zero unless this member last led the timeline of a position.
-func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
+func (s *soundness) markedWritten(at wal.Position) (marked wal.Position) {
 	text, _ := s.root.ReadFile(writtenMark)
 	if !s.led || !damage.Unseal(text, &marked) || marked.System != at.System || marked.Timeline != at.Timeline {
 		return wal.Position{}
@@ -60,10 +60,10 @@ func (s *Server) markedWritten(at wal.Position) (marked wal.Position) {
 }
 
 // Floor returns the position that this member's disk must reach, and whether it counts if it does.
-func (s *Server) Floor() *floor.Floor { return &s.floor }
+func (s *soundness) Floor() *floor.Floor { return &s.floor }
 
 // checkOwed judges the position that a Fence has found.
-func (s *Server) checkOwed(at wal.Position) error {
+func (s *soundness) checkOwed(at wal.Position) error {
 	log, release, err := s.stoppedLog(at)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (s *Server) checkOwed(at wal.Position) error {
 }
 
 // explainShortfall looks at a log that ends below the floor. It may lack nothing but the rest of a record.
-func (s *Server) explainShortfall(log *wal.Log, at wal.Position) {
+func (s *soundness) explainShortfall(log *wal.Log, at wal.Position) {
 	owed := s.floor.Record()
 	if !owed.Trusted || at.Compare(owed.At) >= 0 {
 		return
@@ -103,7 +103,7 @@ func (s *Server) explainShortfall(log *wal.Log, at wal.Position) {
 }
 
 // stoppedLog opens a log that ends at a position.
-func (s *Server) stoppedLog(at wal.Position) (_ *wal.Log, release func(), err error) {
+func (s *storage) stoppedLog(at wal.Position) (_ *wal.Log, release func(), err error) {
 	history, err := s.readHistory(at.System, at.Timeline)
 	if err != nil {
 		return nil, nil, err
@@ -120,7 +120,7 @@ func (s *Server) stoppedLog(at wal.Position) (_ *wal.Log, release func(), err er
 }
 
 // scanWAL visits the records of such a log, from the start of one on.
-func (s *Server) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)) error {
+func (s *storage) scanWAL(end wal.Position, from wal.LSN, visit func(*wal.Record)) error {
 	log, release, err := s.stoppedLog(end)
 	if err != nil {
 		return err
@@ -147,7 +147,7 @@ func endsBefore(log *wal.Log, end, flushed wal.LSN) (bool, error) {
 }
 
 // needsWAL reports whether recovery would read the segment that holds a position. PostgreSQL removes no such segment.
-func (s *Server) needsWAL(at wal.LSN) bool {
+func (s *storage) needsWAL(at wal.LSN) bool {
 	redo, err := s.redo()
 	return err == nil && at/wal.SegmentSize >= redo/wal.SegmentSize
 }

@@ -20,8 +20,20 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
+// supervisor has the running PostgreSQL, and connects to it.
+type supervisor struct {
+	storage
+	port    string
+	running atomic.Pointer[process]
+	// latest stays when it has stopped. A term stops its PostgreSQL while its steps are still under way.
+	latest atomic.Pointer[process]
+	log    atomic.Pointer[termLog] // nil unless promoted
+	// damage is the first sign of any, which explains the failures that follow.
+	damage atomic.Pointer[string]
+}
+
 // command prepares one of PostgreSQL's programs, to run as its user and get the signal, if any, when this process dies.
-func (s *Server) command(ctx context.Context, orphaned syscall.Signal, program string, args ...string) *exec.Cmd {
+func (s *storage) command(ctx context.Context, orphaned syscall.Signal, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, filepath.Join(s.Install.Bin, program), args...)
 	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{s.dir}
 	cmd.Env = []string{"PATH=/usr/bin:/bin", "LC_ALL=C", "TZ=UTC", "HOME=" + inherited}
@@ -34,7 +46,7 @@ func (s *Server) command(ctx context.Context, orphaned syscall.Signal, program s
 }
 
 // run runs a program to its end, and returns its output.
-func (s *Server) run(ctx context.Context, program string, args ...string) (string, error) {
+func (s *storage) run(ctx context.Context, program string, args ...string) (string, error) {
 	// The kernel sends Pdeathsig when the thread that started the program ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -180,7 +192,7 @@ func (p *process) alive() bool {
 }
 
 // PID returns the postmaster's process id, or 0.
-func (s *Server) PID() int {
+func (s *supervisor) PID() int {
 	if p := s.running.Load(); p != nil && p.alive() {
 		return p.Pid
 	}
@@ -212,7 +224,7 @@ func (s *Server) Stop(patience time.Duration) {
 }
 
 // halt is Stop, but lets the term's Stream go on.
-func (s *Server) halt(patience time.Duration) {
+func (s *supervisor) halt(patience time.Duration) {
 	p := s.running.Load()
 	if p == nil {
 		return
@@ -243,7 +255,7 @@ func (s *Server) halt(patience time.Duration) {
 
 // endLeftovers kills the backends of a postmaster that died without them, or a
 // frozen postmaster that outlived its node. All have the data directory as their working directory.
-func (s *Server) endLeftovers(ctx context.Context) error {
+func (s *storage) endLeftovers(ctx context.Context) error {
 	const lockFile = dataDir + "/postmaster.pid"
 	data, err := s.root.Stat(dataDir)
 	if err != nil || !s.exists(lockFile) {

@@ -57,7 +57,7 @@ func (s *Server) Cleared() bool { return s.exists(clearedMark) }
 // endCleared comes before anything that the member could acknowledge.
 func (s *Server) endCleared() error { return s.removeMark(clearedMark) }
 
-func (s *Server) removeMark(name string) error {
+func (s *storage) removeMark(name string) error {
 	if !s.exists(name) {
 		return nil
 	}

@@ -22,7 +22,7 @@ import (
 // forgetPromotion clears the recovery point that a promotion leaves in the control file until its first checkpoint.
 // The files are far ahead of that point. A standby would take them for consistent there, and panic over
 // missing pages before it had read the records that removed them. With no point, it first replays all its WAL.
-func (s *Server) forgetPromotion(c control) error {
+func (s *storage) forgetPromotion(c control) error {
 	point, err := c.recovered()
 	if err != nil || point.LSN == 0 || !c.ledLast() {
 		return nil
@@ -57,7 +57,7 @@ func clearRecoveryPoint(file []byte, point wal.LSN) error {
 // dropFutureStates removes the state files of transactions that began after the checkpoint where recovery
 // starts, as after a rewind or a copy. PostgreSQL 17 and 18 mean to, but look under the wrong name. They then
 // skip the PREPARE record, since its file exists, and the prepared transaction is lost.
-func (s *Server) dropFutureStates(ctx context.Context, c control) error {
+func (s *storage) dropFutureStates(ctx context.Context, c control) error {
 	const stateDir = dataDir + "/" + preparedDir
 	files, err := s.list(stateDir)
 	if err != nil || len(files) == 0 || s.Install.Version < 17 {
@@ -77,7 +77,7 @@ func (s *Server) dropFutureStates(ctx context.Context, c control) error {
 
 // dropUnfinishedStates removes the state files that a checkpoint was writing when it was interrupted, if replay will
 // meet their PREPARE records. PostgreSQL would die of reading them first.
-func (s *Server) dropUnfinishedStates(c control) error {
+func (s *storage) dropUnfinishedStates(c control) error {
 	const stateDir = dataDir + "/" + preparedDir
 	names, err := s.names(stateDir)
 	unfinished := map[uint32]string{}
@@ -106,7 +106,7 @@ func (s *Server) dropUnfinishedStates(c control) error {
 
 // syncMaps syncs the visibility maps of a standby that was shut down, which PostgreSQL may not have done. Replay
 // writes other pages again, but passes over a bit that is clear already, so no later restartpoint would sync it.
-func (s *Server) syncMaps(c control) error {
+func (s *storage) syncMaps(c control) error {
 	if !c.stoppedAsStandby() {
 		return nil // after a crash, PostgreSQL syncs all files itself
 	}
@@ -140,7 +140,7 @@ type checkpoint struct {
 }
 
 // startingCheckpoint returns the one where recovery will start. After a copy or a rewind, that is not the control file's.
-func (s *Server) startingCheckpoint(ctx context.Context, c control) (checkpoint, error) {
+func (s *storage) startingCheckpoint(ctx context.Context, c control) (checkpoint, error) {
 	label, err := s.root.ReadFile(labelFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return parseCheckpoint(c["Latest checkpoint's NextXID"], c["Latest checkpoint's oldestActiveXID"])

@@ -156,7 +156,7 @@ func (s *Server) checkpointOn(ctx context.Context, addr string) error {
 }
 
 // connectOn logs in to another member.
-func (s *Server) connectOn(ctx context.Context, addr string) (*pgconn.PgConn, error) {
+func (s *storage) connectOn(ctx context.Context, addr string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(endpoint(addr))
 	if err != nil {
 		return nil, err

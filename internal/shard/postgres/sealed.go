@@ -8,7 +8,7 @@ import (
 )
 
 // saveSealed saves what is known of the files while p runs, for damage.Unseal.
-func (s *Server) saveSealed(p *process, name string, value any) error {
+func (s *soundness) saveSealed(p *process, name string, value any) error {
 	var body strings.Builder
 	sum := crc32.NewIEEE()
 	if err := gob.NewEncoder(io.MultiWriter(&body, sum)).Encode(value); err != nil {

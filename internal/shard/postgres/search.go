@@ -21,7 +21,7 @@ const trackerSlot = "tracker"
 
 // search is the search for damage during one run of PostgreSQL. It is the damage.Server of its parts.
 type search struct {
-	server  *Server
+	server  *soundness
 	system  uint64
 	extents *damage.Extents
 	tracker *damage.Tracker
@@ -34,15 +34,15 @@ type search struct {
 	asking chan struct{}
 }
 
-func (s *Server) data() damage.Dir {
+func (s *storage) data() damage.Dir {
 	write := func(name, text string) error { return s.write(name, text, true) }
 	return damage.Dir{Root: s.root, File: s.dir, Name: dataDir, Write: write, Give: s.give}
 }
 
-func (s *Server) redo() (wal.LSN, error) { return s.data().Redo() }
+func (s *storage) redo() (wal.LSN, error) { return s.data().Redo() }
 
 // openSearch takes a stopped server's control file, before anything has changed its files.
-func (s *Server) openSearch(ctx context.Context, c control) error {
+func (s *soundness) openSearch(ctx context.Context, c control) error {
 	s.closeSearch()
 	t := &search{server: s, asking: make(chan struct{}, 1)}
 	t.system, _ = strconv.ParseUint(c["Database system identifier"], 10, 64)
@@ -59,7 +59,7 @@ func (s *Server) openSearch(ctx context.Context, c control) error {
 }
 
 // closeSearch takes a stopped server. Its tracker has had to outlast it, to inspect the last of its WAL.
-func (s *Server) closeSearch() {
+func (s *soundness) closeSearch() {
 	t := s.search
 	if t == nil {
 		return

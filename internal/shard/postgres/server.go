@@ -25,7 +25,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -101,34 +100,12 @@ type Options struct {
 
 // Server is one PostgreSQL and its files.
 type Server struct {
-	Options
-	root     *os.Root
-	dir      *os.File
-	owner    *syscall.Credential // nil unless this process is root
-	port     string
+	// It is built in layers, each of which embeds the one before and cannot reach the next: storage, supervisor and soundness.
+	soundness
 	settings map[string]string
 	// configured is all that the configuration file holds.
 	configured map[string]string
-	running    atomic.Pointer[process]
-	// latest stays when it has stopped. A term stops its PostgreSQL while its steps are still under way.
-	latest    atomic.Pointer[process]
-	log       atomic.Pointer[termLog] // nil unless promoted
-	closePort func()
-	damage    atomic.Pointer[string]
-	// condemned stands in for the hollowMark, which a bad disk may not take.
-	condemned atomic.Bool
-	// guardRefusal is why this machine allows no guard.
-	guardRefusal atomic.Pointer[string]
-	// scrubbed means that some process has had a scrub.
-	scrubbed bool
-	// mended means that it has looked for torn pages.
-	mended bool
-	// search is the latest, until it is closed.
-	search *search
-	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
-	vouching atomic.Int64
-	owed
-	tail
+	closePort  func()
 
 	proving sync.Mutex
 	proven  proven
@@ -143,7 +120,8 @@ type Server struct {
 // Open prepares a server's directory, ends what an earlier node left running
 // there, and reports the mistakes that waiting would not mend.
 func Open(ctx context.Context, options Options) (*Server, error) {
-	s := &Server{Options: options, admitted: map[int]Slot{}, closePort: func() {}}
+	s := &Server{admitted: map[int]Slot{}, closePort: func() {}}
+	s.Options = options
 	var err error
 	if _, s.port, err = net.SplitHostPort(s.Listen); err != nil {
 		return nil, fmt.Errorf("PostgreSQL's address: %w", err)
@@ -200,7 +178,7 @@ func unprivileged() (*syscall.Credential, error) {
 }
 
 // claim gives the directory to PostgreSQL's user alone. A restored copy may have lost owners and modes.
-func (s *Server) claim(context.Context) error {
+func (s *storage) claim(context.Context) error {
 	if err := s.root.Chmod(dataDir, 0o700); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -225,14 +203,14 @@ func (s *Server) claim(context.Context) error {
 	})
 }
 
-func (s *Server) give(name string) error {
+func (s *storage) give(name string) error {
 	if s.owner == nil {
 		return nil
 	}
 	return s.root.Lchown(name, int(s.owner.Uid), int(s.owner.Gid))
 }
 
-func (s *Server) checkVersion(context.Context) error {
+func (s *storage) checkVersion(context.Context) error {
 	text, _ := s.root.ReadFile(dataDir + "/PG_VERSION")
 	// A file that holds no number is damage, which the first start finds.
 	if version, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && version != s.Install.Version {
@@ -242,27 +220,27 @@ func (s *Server) checkVersion(context.Context) error {
 }
 
 // DataDir returns the absolute path of the data directory.
-func (s *Server) DataDir() string { return filepath.Join(s.Dir, dataDir) }
+func (s *storage) DataDir() string { return filepath.Join(s.Dir, dataDir) }
 
 // Full reports whether the disk has too little room left to go on writing.
-func (s *Server) Full() bool {
+func (s *storage) Full() bool {
 	const reserve = 32 << 20
 	free, err := s.FreeBytes()
 	return err == nil && free < reserve
 }
 
 // FreeBytes returns the room on the disk.
-func (s *Server) FreeBytes() (uint64, error) {
+func (s *storage) FreeBytes() (uint64, error) {
 	var disk unix.Statfs_t
 	err := s.data().WithDescriptor(func(fd int) error { return unix.Fstatfs(fd, &disk) })
 	return disk.Bavail * uint64(disk.Bsize), err
 }
 
 // Removed reports whether the server's directory has been deleted or emptied.
-func (s *Server) Removed() bool { return !s.exists(runDir) }
+func (s *storage) Removed() bool { return !s.exists(runDir) }
 
 // Dial reaches PostgreSQL's local socket, where any role logs in without a password.
-func (s *Server) Dial(ctx context.Context) (conn net.Conn, err error) {
+func (s *supervisor) Dial(ctx context.Context) (conn net.Conn, err error) {
 	err = s.data().WithDescriptor(func(fd int) (err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s/.s.PGSQL.%s", fd, runDir, s.port))
 		return err
@@ -278,7 +256,7 @@ func SocketDSN(dir, listen string) string {
 }
 
 // connect logs in to the local PostgreSQL as its superuser, whatever the environment says.
-func (s *Server) connect(ctx context.Context, replication string) (*pgconn.PgConn, error) {
+func (s *supervisor) connect(ctx context.Context, replication string) (*pgconn.PgConn, error) {
 	return s.connectTo(ctx, "postgres", replication)
 }
 
@@ -291,7 +269,7 @@ var amongClients = map[string]string{
 // OwnSettings returns the settings for a superuser's connection to the clients' database.
 func OwnSettings() map[string]string { return maps.Clone(amongClients) }
 
-func (s *Server) connectTo(ctx context.Context, database, replication string) (*pgconn.PgConn, error) {
+func (s *supervisor) connectTo(ctx context.Context, database, replication string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig("host=/local port=5432 user=postgres sslmode=disable target_session_attrs=any")
 	if err != nil {
 		return nil, err

@@ -51,7 +51,7 @@ func (s *Server) dropTail() error {
 
 // CheckFork takes where a member's new primary left its timeline, if it has. A primary sends
 // only what is on its disk, so a former one that stands before that has lost the end of its log.
-func (s *Server) CheckFork(fork wal.LSN) error {
+func (s *soundness) CheckFork(fork wal.LSN) error {
 	if s.led && s.fencedAt.LSN < fork {
 		return fmt.Errorf("%w: it ends at %s, and had been sent up to %s", ErrUnsure, s.fencedAt, fork)
 	}
@@ -59,7 +59,7 @@ func (s *Server) CheckFork(fork wal.LSN) error {
 }
 
 // hasGap reports whether a segment that has been begun lies behind one that is missing, from a position on.
-func (s *Server) hasGap(at wal.Position) (bool, error) {
+func (s *soundness) hasGap(at wal.Position) (bool, error) {
 	if s.running.Load().followed {
 		return false, nil // it had none then, and looking takes a failover's time
 	}

@@ -11,7 +11,7 @@ import (
 const tempDir = dataDir + "/base/pgsql_tmp"
 
 // CreateTemporary makes a file that backends can read, and that Close removes.
-func (s *Server) CreateTemporary(suffix string) (io.WriteCloser, error) {
+func (s *storage) CreateTemporary(suffix string) (io.WriteCloser, error) {
 	if err := s.root.Mkdir(tempDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ type walFiles struct {
 	newest, written uint64
 }
 
-func (s *Server) listWAL() (walFiles, error) {
+func (s *storage) listWAL() (walFiles, error) {
 	entries, err := s.list(walDir)
 	files := walFiles{names: map[uint64][]string{}}
 	for _, entry := range entries {
@@ -40,7 +40,7 @@ func (s *Server) listWAL() (walFiles, error) {
 // forget removes the timelines above the given one from a stopped server.
 // Recovery heads for the newest history file that it finds: a placeholder hangs
 // it, and one that it cannot reach would corrupt the next promotion's history.
-func (s *Server) forget(files walFiles, above uint64) error {
+func (s *storage) forget(files walFiles, above uint64) error {
 	if files.newest <= above {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (s *Server) forget(files walFiles, above uint64) error {
 	return s.sync(walDir)
 }
 
-func (s *Server) readHistory(system, timeline uint64) (wal.History, error) {
+func (s *storage) readHistory(system, timeline uint64) (wal.History, error) {
 	history := wal.History{System: system, Timeline: timeline}
 	if timeline == 1 {
 		return history, nil
@@ -68,7 +68,7 @@ func (s *Server) readHistory(system, timeline uint64) (wal.History, error) {
 
 // fillHistory gives every timeline below end a history file. PostgreSQL takes
 // the first free number for a new timeline, and its followers fetch every file up to that.
-func (s *Server) fillHistory(at wal.Position, end uint64) error {
+func (s *storage) fillHistory(at wal.Position, end uint64) error {
 	history, err := s.readHistory(at.System, at.Timeline)
 	for timeline := uint64(2); timeline < end && err == nil; timeline++ {
 		if !s.exists(historyFile(timeline)) {

@@ -17,7 +17,7 @@ func segmentFile(timeline uint64, at wal.LSN) string {
 // Recovery waits for that segment for good, and would ask the next primary for it. That is beyond the
 // fork, so the primary refuses or, worse, streams from there and has a log with a hole acknowledged.
 // An empty segment that continues no record sends recovery back to where the record began.
-func (s *Server) dropTornRecord(ctx context.Context, at wal.Position) error {
+func (s *soundness) dropTornRecord(ctx context.Context, at wal.Position) error {
 	p := s.running.Load()
 	before, _ := p.log.current()
 	start := before.awaited - before.awaited%wal.SegmentSize

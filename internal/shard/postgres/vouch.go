@@ -24,7 +24,7 @@ const vouchQuery = "VOUCH FOR "
 
 // Vouch reads the named files, or else all the data, at full speed, and fails if it finds damage. It does not go by
 // what a statement has met: that may be on every member alike, or in a table that is gone, and no copy would ever count.
-func (s *Server) Vouch(ctx context.Context, files ...string) error {
+func (s *soundness) Vouch(ctx context.Context, files ...string) error {
 	p := s.running.Load()
 	if p == nil || p.scrub.Load() == nil {
 		return errNotRunning
@@ -56,7 +56,7 @@ func (s *Server) Vouch(ctx context.Context, files ...string) error {
 
 // answerVouch leaves any other message as it is. It turns a request into a
 // query for the slot, which is gone if this is no longer the server that was copied. The bounds are saved for it to fetch.
-func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessage) (pgproto3.FrontendMessage, error) {
+func (s *soundness) answerVouch(ctx context.Context, message pgproto3.FrontendMessage) (pgproto3.FrontendMessage, error) {
 	query, isQuery := message.(*pgproto3.Query)
 	if !isQuery || !strings.HasPrefix(query.String, vouchQuery) {
 		return message, nil
@@ -72,7 +72,7 @@ func (s *Server) answerVouch(ctx context.Context, message pgproto3.FrontendMessa
 
 // askVouch returns once upstream has vouched for the copy that was just taken into dir, of these files or of all,
 // and has handed over its bounds. Its error never says that this member is damaged.
-func (s *Server) askVouch(ctx context.Context, upstream Upstream, dir string, files ...string) error {
+func (s *soundness) askVouch(ctx context.Context, upstream Upstream, dir string, files ...string) error {
 	conn, err := s.connectOn(ctx, upstream.Addr)
 	var row []string
 	if err == nil {
@@ -89,7 +89,7 @@ func (s *Server) askVouch(ctx context.Context, upstream Upstream, dir string, fi
 }
 
 // fetchBounds copies the source's journal. If a new one replaces that meanwhile, its checksums end it there.
-func (s *Server) fetchBounds(ctx context.Context, conn *pgconn.PgConn, name string) error {
+func (s *soundness) fetchBounds(ctx context.Context, conn *pgconn.PgConn, name string) error {
 	const pieceSize = 8 << 20
 	file, err := s.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {

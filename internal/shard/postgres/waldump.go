@@ -17,7 +17,7 @@ import (
 )
 
 // searchWAL is damage.Server's SearchWAL.
-func (s *Server) searchWAL(ctx context.Context, since wal.LSN, options []string, found func(records string) bool) (reaches bool, err error) {
+func (s *storage) searchWAL(ctx context.Context, since wal.LSN, options []string, found func(records string) bool) (reaches bool, err error) {
 	segments, err := s.segmentsSince(since)
 	if err != nil {
 		return false, err
@@ -31,7 +31,7 @@ func (s *Server) searchWAL(ctx context.Context, since wal.LSN, options []string,
 }
 
 // segmentsSince returns the starts of the segments, of any timeline, that hold WAL from the given position on.
-func (s *Server) segmentsSince(since wal.LSN) ([]wal.Position, error) {
+func (s *storage) segmentsSince(since wal.LSN) ([]wal.Position, error) {
 	files, err := s.listWAL()
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (s *Server) segmentsSince(since wal.LSN) ([]wal.Position, error) {
 }
 
 // isBegun reports whether a segment holds the WAL that its name says. PostgreSQL renames an old one and overwrites it.
-func (s *Server) isBegun(name string, start wal.LSN) (bool, error) {
+func (s *storage) isBegun(name string, start wal.LSN) (bool, error) {
 	const addressOffset = 8 // in the header of a page
 	var address [8]byte
 	file, err := s.root.Open(walDir + "/" + name)
@@ -74,7 +74,7 @@ func (s *Server) isBegun(name string, start wal.LSN) (bool, error) {
 }
 
 // describeSegment returns a line for each record that begins in a segment, and perhaps for later ones.
-func (s *Server) describeSegment(ctx context.Context, segment wal.Position, since wal.LSN, options []string) (string, error) {
+func (s *storage) describeSegment(ctx context.Context, segment wal.Position, since wal.LSN, options []string) (string, error) {
 	args := slices.Clone(options)
 	if since > segment.LSN {
 		args = append(args, "--start="+since.String())

@@ -26,7 +26,7 @@ const (
 )
 
 // writeBack runs until ctx ends.
-func (s *Server) writeBack(ctx context.Context, p *process) {
+func (s *storage) writeBack(ctx context.Context, p *process) {
 	var looked wal.LSN
 	var written map[string]int64
 	for ctx.Err() == nil {
@@ -43,7 +43,7 @@ func (s *Server) writeBack(ctx context.Context, p *process) {
 }
 
 // writeGrowth takes and returns the length up to which each file has been written.
-func (s *Server) writeGrowth(before map[string]int64) map[string]int64 {
+func (s *storage) writeGrowth(before map[string]int64) map[string]int64 {
 	written := map[string]int64{}
 	err := s.data().EachRelationFile(func(relation, part string) error {
 		name := path.Join(dataDir, relation+part)
@@ -65,7 +65,7 @@ func (s *Server) writeGrowth(before map[string]int64) map[string]int64 {
 }
 
 // beginWriting must not wait for the result, which would take a disk's error away from PostgreSQL's next sync.
-func (s *Server) beginWriting(name string, from int64) error {
+func (s *storage) beginWriting(name string, from int64) error {
 	file, err := s.root.Open(name)
 	if err != nil {
 		return err
@@ -77,12 +77,17 @@ func (s *Server) beginWriting(name string, from int64) error {
 // CheckpointWhenCalm is Checkpoint, but lets a large one keep to its own pace for as long as the member is busy.
 func (s *Server) CheckpointWhenCalm(ctx context.Context) error {
 	const calmAfter = 5 * time.Second // a failover's own pause is none
+	return s.checkpointAfter(ctx, func() bool { return alarm.Sleep(ctx, calmAfter) && s.IsBusy() })
+}
+
+// checkpointAfter takes a function that waits a while, and reports whether the member is still busy.
+func (s *Server) checkpointAfter(ctx context.Context, staysBusy func() bool) error {
 	tracker := s.latest.Load().tracker
 	began, err := s.data().Redo()
 	if err != nil {
 		return err
 	}
-	for heavy := tracker.Position() > began+lightCheckpoint; heavy && alarm.Sleep(ctx, calmAfter); heavy = s.IsBusy() {
+	for heavy := tracker.Position() > began+lightCheckpoint; heavy && staysBusy(); {
 		if redo, err := s.data().Redo(); redo != began {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/takeover"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -24,6 +25,8 @@ const (
 	// keyReaders is how many examinations read pages at once, which leaves connections for other work.
 	keyReaders = dbBackends / 2
 )
+
+var unexamined = notable.New(slog.LevelInfo, "cannot tell whether a statement has taken over a lock, so its transaction may restart")
 
 // examiner follows the WAL, to answer the core's Examinations.
 type examiner struct {
@@ -114,7 +117,7 @@ func (t *term) followRows() {
 
 // examine needs t.mu.
 func (b *branch) examine() {
-	t, x, pid, signature := b.t, b.Examination, b.job.pid, b.signature
+	t, x, pid, signature, id := b.t, b.Examination, b.job.pid, b.signature, b.Request.Attempt.ID
 	if !b.working && b.backend != nil {
 		pid = b.backend.PID()
 	}
@@ -122,8 +125,8 @@ func (b *branch) examine() {
 		ctx, cancel := context.WithTimeout(t.ctx, examinationPatience)
 		defer cancel()
 		err := t.examine(ctx, x, pid, signature)
-		if err != nil {
-			slog.Debug("a statement counts as having taken over a lock", "reason", err)
+		if err != nil && !errors.Is(err, takeover.ErrLock) && !errors.Is(err, takeover.ErrKey) && t.ctx.Err() == nil {
+			unexamined.Log(id, "reason", err)
 		}
 		t.report(core.Event{Kind: core.Examined, Branch: &b.Branch, Cleared: err == nil})
 	}()

@@ -63,7 +63,20 @@ type strayTable struct {
 	Pages int64
 }
 
+// truncateCopies empties the plain tables and materialized views that a child has copied from shard 0.
+func (t *term) truncateCopies() error {
+	rows, _ := t.db.Query(t.ctx, "SELECT target FROM sluice.stray_tables() WHERE sluice.stray_condition(target) = 'true'")
+	copies, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	for i := 0; i < len(copies) && err == nil; i++ {
+		_, err = t.db.Exec(t.ctx, "SELECT sluice.truncate_strays($1)", copies[i])
+	}
+	return err
+}
+
 func (t *term) sweepOnce() error {
+	if err := t.truncateCopies(); err != nil {
+		return err
+	}
 	rows, _ := t.db.Query(t.ctx, "SELECT * FROM sluice.stray_tables()")
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[strayTable])
 	if err != nil {

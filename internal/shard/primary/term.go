@@ -39,6 +39,7 @@ type term struct {
 	outcomes  *outcome.Store
 	orders    *callback.Orders
 
+	distance *distance
 	calls    atomic.Int32
 	sweep    sweep
 	examiner examiner
@@ -79,7 +80,7 @@ type term struct {
 	inspector inspector
 	profiles  map[profileKey]*pool.Profile
 	heat      heat.Counter
-	pause     pause
+	cut       passedCut
 	hushed    bool
 	holders   []*holder // oldest first
 	bare      int       // statements running outside a transaction block
@@ -194,7 +195,7 @@ func (t *term) tick() {
 		cores.Adjust()
 		t.mu.Lock()
 		t.ringsAt = 0
-		t.core.Pace(epochLength())
+		t.pace()
 		t.step(&core.Event{Kind: core.Tick})
 		t.unlock()
 	}

@@ -157,6 +157,10 @@ func (h *History) end(r *wal.Record) {
 		h.size -= len(t.inserts)
 		t.inserts = nil
 		ending.EachDropped(func(relation wal.Relation) { t.dropped = append(t.dropped, relation.Number) })
+	} else {
+		for i := range t.events {
+			delete(h.sharers, t.events[i].New) // no snapshot keeps that place from another row
+		}
 	}
 	if t.events != nil || t.inserts != nil || t.dropped != nil || t.lostEvents || t.aborted && t.lostInserts != 0 {
 		h.size += transactionSize

@@ -76,6 +76,28 @@ func TestWhoHasTakenOverARow(t *testing.T) {
 	}
 }
 
+func TestThePlaceOfAnUndoneUpdatePassesOnNoLock(t *testing.T) {
+	const stranger = 5
+	for _, holderEndsFirst := range []bool{false, true} {
+		for item, want := range map[byte]error{1: ErrLock, 2: nil, 3: nil} {
+			s := &script{History: NewHistory(15, first)}
+			s.lock(holder, 1, keyShare)
+			if s.update(mover, 1, 2); holderEndsFirst {
+				s.commit(holder)
+			}
+			s.abort(mover)
+			s.update(stranger, 9, 2)
+			s.update(stranger, 2, 3)
+			if s.commit(stranger); !holderEndsFirst {
+				s.commit(holder)
+			}
+			if s.lock(asker, item, forUpdate); !errors.Is(s.ask(stranger), want) {
+				t.Errorf("item %d, holder ends first %v: %v, want %v", item, holderEndsFirst, s.ask(stranger), want)
+			}
+		}
+	}
+}
+
 func TestAHistoryStaysWithinItsLimitAndSaysWhatItLacks(t *testing.T) {
 	s := &script{History: NewHistory(15, first)}
 	for range maxEvents + 10 {

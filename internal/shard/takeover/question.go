@@ -126,7 +126,7 @@ func (h *History) Ask(q *Question) ([]*Comparison, error) {
 			if modes := k.awaited[e.New]; modes != 0 {
 				k.awaited[e.Old] |= modes
 			}
-			if k.awaited[e.Old].Has(lockModes[e.Lock]) {
+			if k.awaited[e.Old].Has(lockModes[e.Lock]) && !h.wasUndone(e) {
 				return nil, ErrLock
 			}
 			if e.mayFree() && k.stored[e.Old.File] != nil {
@@ -135,6 +135,17 @@ func (h *History) Ask(q *Question) ([]*Comparison, error) {
 		}
 	}
 	return comparisons, nil
+}
+
+// wasUndone reports whether e has locked a version whose update was then rolled back. Its place may be another row's by now.
+func (h *History) wasUndone(e *event) bool {
+	made := func(update event) bool { return update.New == e.Old && update.at <= e.at }
+	for i := len(h.ended) - 1; i >= 0 && h.ended[i].ended > e.at && e.Action == wal.Lock; i-- {
+		if t := h.ended[i]; t.aborted && slices.ContainsFunc(t.events, made) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *event) mayFree() bool { return e.Action == wal.Delete || e.Action == wal.Update }

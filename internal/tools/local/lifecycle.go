@@ -161,7 +161,8 @@ func (c *Cluster) postmaster(name string, parent int) int {
 func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(health.Report) error) error {
 	dialer := link.NewDialer(c.Secret)
 	defer dialer.Close()
-	lastHope, work := time.Now(), progress{}
+	// Most waits are over before the first look, which reads all of /proc.
+	lastHope, work := time.Now(), progress{lookedAt: time.Now().Add(limit / 10)}
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval + time.Duration(len(c.Nodes()))*time.Millisecond) {
 		report := c.status(context.WithoutCancel(ctx), dialer) // or an interrupt would blame the nodes
 		for _, n := range report.Nodes {
@@ -170,6 +171,7 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 				return &stopped{node, c.LogFile(n.Name)}
 			}
 		}
+		work.look(func() []processInfo { return c.awaited(report) })
 		cause := c.hopeless(report)
 		if cause == nil {
 			lastHope = time.Now()
@@ -182,7 +184,7 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: %w", ctx.Err(), lack)
 		case time.Now().Before(deadline):
-		case work.advanced(c.awaited(report), limit):
+		case work.advanced(limit):
 			deadline = time.Now().Add(limit)
 		default:
 			return fmt.Errorf("%w: %w (see %s)", context.DeadlineExceeded, lack, c.path("logs"))

@@ -13,15 +13,32 @@ import (
 // busyShare is the least part of the time that such a process spends on a processor, if it mostly waits for the disk.
 const busyShare = 50
 
-// progress has how long each process had worked at the last look.
-type progress map[process]time.Duration
+// progress has how long each process had worked when the period began, and when it was last seen in it.
+type progress struct {
+	before, since map[process]time.Duration
+	lookedAt      time.Time
+}
 
-// advanced reports whether any process has been busy in the period since the last look.
-func (p progress) advanced(processes []processInfo, period time.Duration) (busy bool) {
-	for _, info := range processes {
-		busy = busy || info.worked-p[info.process] >= period/busyShare
-		p[info.process] = info.worked
+// look notes the processes about once a second, since one that finishes its work exits.
+func (p *progress) look(processes func() []processInfo) {
+	if time.Since(p.lookedAt) < time.Second {
+		return
 	}
+	if p.since == nil {
+		p.since = map[process]time.Duration{}
+	}
+	for _, info := range processes() {
+		p.since[info.process] = info.worked
+	}
+	p.lookedAt = time.Now()
+}
+
+// advanced ends a period, and reports whether any process has been busy in it.
+func (p *progress) advanced(period time.Duration) (busy bool) {
+	for process, worked := range p.since {
+		busy = busy || worked-p.before[process] >= period/busyShare
+	}
+	p.before, p.since = p.since, nil
 	return busy
 }
 

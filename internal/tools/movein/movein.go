@@ -198,7 +198,13 @@ func (j *job) load(ctx context.Context) error {
 		return errors.New("--from must be a PostgreSQL 14 or later without a schema named sluice, and --to a cluster")
 	}
 	if j.state = (state{}); j.token == "" {
-		return nil
+		// A dead command's first commit may be under way. DDL waits for that.
+		if err := j.cluster.run(ctx, "BEGIN; DROP TABLE IF EXISTS sluice_import.nothing; ROLLBACK"); err != nil {
+			return err
+		}
+		if err := j.cluster.QueryRow(ctx, sidesSQL).Scan(nil, nil, &j.token); err != nil || j.token == "" {
+			return err
+		}
 	}
 	s := &j.state
 	// The lock waits for a commit that a dead command has left under way.

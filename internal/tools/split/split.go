@@ -80,7 +80,10 @@ func start(ctx context.Context, o Options) (j *job, stop func(), err error) {
 	}
 	waiting, cancelWait := context.WithTimeout(ctx, metaTime)
 	defer cancelWait()
-	if _, err = j.topology.Await(waiting); err != nil {
+	if _, err = j.topology.Await(waiting); err == nil {
+		err = j.topology.Current().Level.Admit()
+	}
+	if err != nil {
 		stop()
 	}
 	return j, stop, err

@@ -82,6 +82,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.Uint64Var(&o.seed, "seed", 0, "seed of the faults and the load (default: a new one)")
 	f.IntVar(&o.clients, "clients", 24, "clients that run short transactions")
 	f.IntVar(&o.exporters, "exporters", 2, "clients that stream large results")
+	// It adds the feed's checks, and is off because the usual path of writes would then go unchecked. Use it in every other run. See journal/change-feed.md.
 	f.BoolVar(&o.feed, "feed", false, "publish the main tables, and check the change feed too; their writes then take another path, so also run without")
 	f.IntVar(&o.bulkMB, "bulk-mb", 32, "the size of the largest bulk load, in MB; 0 for none")
 	f.IntVar(&o.spec.Shards, "shards", 4, "the number of shards")
@@ -93,6 +94,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f.StringArrayVar(&o.spec.GatewayFlags, "gateway-flag", nil, "a flag for the gateways, as --name=value")
 	f.StringVar(&o.dir, "dir", "", "make the cluster's own directory inside this `directory` (default: the temporary one)")
 	f.BoolVar(&o.keep, "keep", false, "keep the logs and the record even if every check passes")
+	// It also shows reads that miss a commit of which nobody has heard. Sluice allows those, so use it only on other databases. See journal/checker.md.
 	f.BoolVar(&o.strict, "strict", false, "also fail the run for the strict-order check, which goes beyond the promises")
 	f.StringArrayVar(&o.dsns, "dsn", nil, "check a running database through this connection `string`, with no faults; may be repeated")
 	f.StringVar(&o.json, "json", "", "also write the report to this `file` as JSON")

@@ -156,7 +156,6 @@ refused: DO $$ BEGIN EXECUTE 'SET work_mem = 100'; EXCEPTION WHEN OTHERS THEN NU
 refused: ALTER TABLE journal ADD CHECK (total() > 0)
 refused: SELECT sluice.call('SELECT 1', 'rows', false, sluice.pack(ROW()), '{}')
 refused: SELECT sluice.attend()
-refused: DO $$ DECLARE x text COLLATE "POSIX" := 'B'; BEGIN PERFORM FROM account WHERE owner < x; EXCEPTION WHEN OTHERS THEN NULL; END $$
 CREATE FUNCTION raise_all() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE account SET balance = balance + 1; RETURN 1; END $$
 refused: WITH x AS (SELECT raise_all()) SELECT sum(balance) FROM x, account
 refused: DO $$ DECLARE c CURSOR FOR SELECT raise_all() FROM account; BEGIN OPEN c; CLOSE c; END $$

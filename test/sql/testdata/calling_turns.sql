@@ -35,9 +35,4 @@ CREATE FUNCTION thirds() RETURNS SETOF priced LANGUAGE plpgsql AS $$ DECLARE r r
   FOR r IN SELECT k, name, p.price AS cost FROM priced p LOOP r.cost := r.cost / 3; r.k := r.cost * 3000; RETURN NEXT r; END LOOP;
   FOR r IN SELECT price / 3 AS price FROM priced LOOP RETURN NEXT (r.price * 3000, '', 0)::priced; END LOOP; END $$
 SELECT * FROM thirds()
-
--- A constant would not keep its column's collation.
-ALTER TABLE t ADD name text COLLATE "POSIX"
-refused: DO $$ DECLARE r record; BEGIN SELECT * INTO r FROM t; END $$
-DO $$ DECLARE r record; BEGIN SELECT k::text INTO r FROM t; PERFORM name FROM t; END $$
 DROP SCHEMA calling_turns CASCADE

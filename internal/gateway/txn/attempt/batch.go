@@ -302,7 +302,7 @@ func (a *Attempt) TakeBack(r *Run, step int) bool {
 		return false // only a new attempt gets a new snapshot
 	}
 	a.Drop(r)
-	a.commit = committer{home: a.commit.home, homeIsFixed: a.commit.homeIsFixed} // it ran nothing, so the next batch may carry the commit
+	a.commit.reset()
 	if startsOver {
 		// The snapshot must follow the next catalog.
 		a.started, a.single = false, false

@@ -23,6 +23,19 @@ func (a *Attempt) fuse(r *Run) bool {
 	return true
 }
 
+// unfuse takes back a commit whose statements must be planned again, and reports whether their branch is kept for its earlier work.
+func (a *Attempt) unfuse(c *Call) bool {
+	m := &a.commit
+	keeps := c.stream.holds && m.fused && len(m.members) == 1 && m.interruption == nil && a.stage == running
+	if keeps {
+		m.reset()
+	}
+	return keeps
+}
+
+// reset follows a commit of which nothing ran, so that the next batch may carry it.
+func (m *committer) reset() { *m = committer{home: m.home, homeIsFixed: m.homeIsFixed} }
+
 func (a *Attempt) mayFuse(r *Run) bool {
 	if !r.endsWithCommit() || a.lost != nil || a.guarded() || a.mayHaveToCertify(&r.wave) {
 		return false

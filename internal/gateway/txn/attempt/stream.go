@@ -203,6 +203,9 @@ func (a *Attempt) Answered(s *Stream, done *shardwire.Done) {
 	}
 	then := c.request.Then
 	ends := done.Failure.Ends(then) || then == shardwire.Prepare && done.Failure == shardwire.None && !done.Joins
+	if then == shardwire.Commit && done.Failure == shardwire.StaleSchema {
+		ends = !a.unfuse(c)
+	}
 	if done.Row != 0 {
 		a.noteContention(c, done)
 	}

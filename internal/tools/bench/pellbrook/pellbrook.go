@@ -42,6 +42,7 @@ func Command() *cobra.Command {
 	f.IntVar(&s.exports, "exports", len(client.ExportForms), "exports that run in a loop, for each 64 shards")
 	f.Float64Var(&s.exportRate, "export-rate", 100_000, "rows a second that each export must read; 0 reads at full speed")
 	f.DurationVar(&s.auditEvery, "audit-every", time.Minute, "time between sums of all balances")
+	// It frees the hottest seller's row, and is off so that peers get the same job. Use it if round trips take over 2 ms. See journal/additive.md.
 	f.BoolVar(&s.additive, "additive", false, "when preparing, declare the balances additive; only Sluice can")
 	return cmd
 }

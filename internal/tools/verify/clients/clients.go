@@ -90,7 +90,7 @@ func Prepare(ctx context.Context, config Config) (*Load, error) {
 	}
 	statements := slices.Concat(storedCode, countingCode, sharedCode)
 	if layout.System == drive.Sluice { // others have no keys or code across shards
-		statements = slices.Concat(statements, keyConstraints, bookCode)
+		statements = slices.Concat(statements, keyConstraints, bookCode, additiveColumns)
 	}
 	if l.Feed {
 		statements = append(statements, publishing...)
@@ -161,6 +161,9 @@ func (l *Load) specialists() []func(*worker, context.Context) {
 		(*worker).stageHeldCommits, (*worker).stageRetries}
 	for range sellers {
 		jobs = append(jobs, (*worker).sell)
+	}
+	for range cashiers {
+		jobs = append(jobs, (*worker).cash)
 	}
 	if l.env.Layout.System == drive.Sluice {
 		jobs = append(jobs, slices.Repeat([]func(*worker, context.Context){(*worker).contend}, joiners)...)

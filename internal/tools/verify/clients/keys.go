@@ -101,12 +101,12 @@ func (w *worker) lookupAndScan(name int64) []step {
 	})
 }
 
-// auditKeys notes what the final state breaks.
-func auditKeys(ctx context.Context, env *drive.Env, h *history.History) error {
+// countAtEnd notes what the final state breaks, by a query that should count nothing.
+func countAtEnd(ctx context.Context, env *drive.Env, h *history.History, sql, what string) error {
 	return env.Retry(ctx, 0, func(c *client.Conn) error {
-		_, err := c.Stream(countBreaches.String(), func(row client.Row) error {
+		_, err := c.Stream(sql, func(row client.Row) error {
 			if n := row.Int(0); n != 0 {
-				h.Stuck = append(h.Stuck, fmt.Sprintf("the tables ended with %d duplicates, orphans and unbalanced legs", n))
+				h.Stuck = append(h.Stuck, fmt.Sprintf("the tables ended with %d %s", n, what))
 			}
 			return nil
 		})

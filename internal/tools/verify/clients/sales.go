@@ -39,6 +39,11 @@ var stallLocks = []struct {
 	}},
 	{"table", []stallLock{{lockDoor, 0}}},
 	{"advisory", []stallLock{{client.NewStatement("SELECT pg_advisory_xact_lock($1)"), 1}}},
+	{"declared row", []stallLock{
+		{client.NewStatement("SELECT FROM verify_additive_stalls WHERE id = $1 FOR UPDATE"), 1},
+		{client.NewStatement("UPDATE verify_additive_stalls SET sales = sales + 1 WHERE id = $1"), 0},
+		{client.NewStatement("UPDATE verify_additive_stalls SET sales = sales - 1 WHERE id = $1"), 0},
+	}},
 }
 
 var (

@@ -63,10 +63,15 @@ func (l *Load) dataset() *drive.Dataset {
 		{Name: "verify_door", Key: "id", Columns: "id bigint"},
 		counters("verify_stalls", "sales"),
 		sharedStalls,
+		counters("verify_additive_stalls", "sales"),
+		counters("verify_tills", "balance"),
+		slipTable,
 		counters("verify_locked", "locks"),
 		counters("verify_beats", "beats"),
 		counters("verify_altered", "w0"),
-	}, slices.Concat(keyTables, bookTables)...), Indexes: []string{"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)"}}
+	}, slices.Concat(keyTables, bookTables)...), Indexes: []string{
+		"CREATE INDEX ON verify_entries (id)", "CREATE INDEX ON verify_rekeyed (id)", "CREATE INDEX ON verify_tickets (stall)", "CREATE INDEX ON verify_slips (till)",
+	}}
 }
 
 var storedCode = []string{
@@ -144,8 +149,10 @@ func (l *Load) readFinal(ctx context.Context, env *drive.Env, h *history.History
 		return lists, err
 	}
 	cells, err1 := read("SELECT id, writers FROM verify_cells", l.generations*l.width)
-	entries, err2 := read(selectEntries+selectJoined+selectPosted, 0)
-	err := errors.Join(err1, err2, auditKeys(ctx, env, h))
+	entries, err2 := read(selectEntries+selectJoined+selectPosted+selectSlips, 0)
+	err := errors.Join(err1, err2,
+		countAtEnd(ctx, env, h, countBreaches.String(), "duplicates, orphans and unbalanced legs"),
+		countAtEnd(ctx, env, h, countWrongTills, "tills that differ from their slips"))
 	for shard := 0; shard < env.Layout.Shards && err == nil; shard++ {
 		var lists map[int64][]int64
 		lists, err = read(fmt.Sprint("SELECT s.id, s.writers FROM verify_shared s, verify_cells c WHERE c.id = ", l.keyIn(env.Layout, shard)), l.generations*sharedPerGeneration)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
 )
 
 // A member that takes itself for damaged copies anew, and nobody notices until all three do. So its log is read.
@@ -47,7 +49,7 @@ func (j *Injector) findFalseAlarms() error {
 			continue
 		}
 		a := j.alarmsOf(n.Name)
-		line, err := a.next(j.Cluster.LogFile(n.Name))
+		line, err := a.next(j.Cluster.LogFile(n.Name), j.hasHarmedSource(n.Shard))
 		if err != nil {
 			return err
 		}
@@ -59,14 +61,25 @@ func (j *Injector) findFalseAlarms() error {
 	return nil
 }
 
-// tellsOfOwnDamage leaves out the errors of a copy and of a WAL receiver, which quote their source's.
-func tellsOfOwnDamage(line string) bool {
+// hasHarmedSource reports whether a member of this shard, or of the one that it was split from, was harmed of late.
+func (j *Injector) hasHarmedSource(shard int) bool {
+	sources := []int{shard}
+	if split := shard - j.Cluster.Spec.Shards; split >= 0 {
+		sources = append(sources, j.Splits[split])
+	}
+	return slices.ContainsFunc(j.Cluster.Nodes(), func(n local.Node) bool {
+		return n.Role == health.Shard && slices.Contains(sources, n.Shard) && time.Since(j.alarmsOf(n.Name).harmed) <= noticeLimit
+	})
+}
+
+// tellsOfDamage can leave out the errors of a copy and of a WAL receiver, which quote their source's.
+func tellsOfDamage(line string, mayQuote bool) bool {
 	quotes := strings.Contains(line, "the source does not vouch") || strings.Contains(line, "could not receive data from WAL stream")
-	return strings.Contains(line, postgres.ErrDamaged.Error()) && !quotes
+	return strings.Contains(line, postgres.ErrDamaged.Error()) && (!quotes || !mayQuote)
 }
 
 // next reads a log to its end, and returns the first new line that tells of damage.
-func (a *alarms) next(path string) (first string, err error) {
+func (a *alarms) next(path string, mayQuote bool) (first string, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return "", err
@@ -86,7 +99,7 @@ func (a *alarms) next(path string) (first string, err error) {
 		} else if err != nil {
 			return "", err
 		}
-		if a.read += int64(len(line)); first == "" && tellsOfOwnDamage(line) {
+		if a.read += int64(len(line)); first == "" && tellsOfDamage(line, mayQuote) {
 			first = strings.TrimSpace(line)
 		}
 	}

@@ -146,7 +146,8 @@ func (j *Injector) inject(ctx context.Context, kind Kind) error {
 	}
 	j.fault = history.Fault{Kind: kind.Name, Shard: -1, Start: j.load.Now()}
 	if err := kind.inject(ctx, j); err != nil {
-		return fmt.Errorf("%s: %w", kind.Name, err)
+		// The run fails, but its record may show why, so that is still checked.
+		j.Stuck = append(j.Stuck, fmt.Sprintf("%s could not be made or undone: %v", kind.Name, err))
 	}
 	j.awaitHealthy(ctx)
 	j.fault.End = j.load.Now()
@@ -195,6 +196,7 @@ func (j *Injector) whole() bool {
 // Settle checks, once the load has stopped, that the cluster is whole and nothing is left prepared.
 func (j *Injector) Settle(ctx context.Context) {
 	if len(j.Stuck) == 0 {
+		j.killStuckGateways(ctx)
 		j.awaitHealthy(ctx)
 	}
 	if err := j.findFalseAlarms(); err != nil {
@@ -207,6 +209,21 @@ func (j *Injector) Settle(ctx context.Context) {
 		} else if time.Now().After(deadline) {
 			j.Stuck = append(j.Stuck, fmt.Sprintf("%d transactions stayed prepared", inDoubt))
 			return
+		}
+	}
+}
+
+// killStuckGateways fails the run for each that takes no client. One that knows a schema which has been lost
+// serves nobody until it restarts, and the record could not show that loss without the final lists.
+func (j *Injector) killStuckGateways(ctx context.Context) {
+	for i, name := range j.names(isGateway) {
+		serves := j.await(ctx, recoveryLimit, func() bool {
+			_, ok := askAt(ctx, j.Cluster.DSNs()[i], "SELECT 1")
+			return ok
+		})
+		if !serves && ctx.Err() == nil {
+			j.Stuck = append(j.Stuck, name+" served no client once the faults had ended")
+			_ = j.kill(name) // the run has failed anyway
 		}
 	}
 }
@@ -255,9 +272,13 @@ func (j *Injector) membersOf(shard int) []string {
 
 // ask runs a statement on a member's own PostgreSQL, and reports whether that has answered.
 func (j *Injector) ask(ctx context.Context, n health.Node, sql string, args ...[]byte) (rows [][][]byte, ok bool) {
+	return askAt(ctx, j.Cluster.SocketDSN(n), sql, args...)
+}
+
+func askAt(ctx context.Context, dsn, sql string, args ...[]byte) (rows [][][]byte, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	conn, err := pgconn.Connect(ctx, j.Cluster.SocketDSN(n))
+	conn, err := pgconn.Connect(ctx, dsn)
 	if err != nil {
 		return nil, false
 	}

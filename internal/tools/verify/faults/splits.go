@@ -64,7 +64,8 @@ func (s *underWay) start(ctx context.Context) {
 // splitShard makes the next split of the plan, and has harm, if any, strike at some step of it.
 func splitShard(harm func(*Injector, context.Context, *underWay) error) injection {
 	return func(ctx context.Context, j *Injector) error {
-		s := &underWay{Options: splitting.Options{Meta: j.Cluster.MetaAddrs(), Secret: j.Cluster.Secret}, child: j.Cluster.Shards()}
+		// A first split warns of a trigger that the clients use on any number of shards.
+		s := &underWay{Options: splitting.Options{Meta: j.Cluster.MetaAddrs(), Secret: j.Cluster.Secret, Force: true}, child: j.Cluster.Shards()}
 		made := s.child - j.Cluster.Spec.Shards
 		if made >= len(j.Splits) {
 			return j.abandonSplit(ctx, s)

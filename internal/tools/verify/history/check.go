@@ -30,6 +30,7 @@ const (
 	Locks           Check = "locks"
 	LockRule        Check = "lock-rule"
 	Keys            Check = "keys"
+	Additions       Check = "additions"
 	Sequence        Check = "sequence"
 	Notifications   Check = "notifications"
 	Feed            Check = "feed"
@@ -61,6 +62,7 @@ var Promises = []struct {
 	{Locks, "a transaction's locks are gone when its client hears of its end"},
 	{LockRule, "whoever takes a lock sees what its earlier holders committed"},
 	{Keys, "no snapshot has a duplicate or an orphan across shards, and a lookup by a key finds its row"},
+	{Additions, "an additive column holds each addition of the snapshot's commits once, and no other"},
 	{Sequence, "a value drawn after another was acknowledged is the larger, and none is committed twice"},
 	{Notifications, "a listener hears of each commit that notifies once, and in order"},
 	{Feed, "the change feed has each commit whole and once, and every snapshot is a beginning of it"},
@@ -125,6 +127,7 @@ func (h *History) Check() Verdict {
 	c.checkSchema()
 	c.checkSales()
 	c.checkKeys()
+	c.checkAdditions()
 	c.checkSequence()
 	c.checkListeners()
 	c.checkFeed()

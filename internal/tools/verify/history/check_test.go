@@ -36,6 +36,7 @@ func TestEachCheckCatchesItsBugs(t *testing.T) {
 		Locks:           {keepsLocks},
 		LockRule:        {missesLastHolder, countsUncommitted},
 		Keys:            {leavesOrphan},
+		Additions:       {dropsAddition},
 		Sequence:        {drawsAgain, drawsFromCache},
 		Notifications:   {dropsNotification, notifiesTwice, notifiesOutOfOrder, notifiesOfFailure},
 		Feed:            {feedDrops, feedSplits, feedReorders},

@@ -143,6 +143,8 @@ type Statement struct {
 	Drawn int64 `json:"drawn,omitempty"`
 	// Breaches is set if it counts the rows that break keys.
 	Breaches *int64 `json:"breaches,omitempty"`
+	// Surplus is set if it compares an additive column with the sum of what was added to it.
+	Surplus *int64 `json:"surplus,omitempty"`
 	// Marks are the transactions whose changes of the schema it shows as the latest, on any shard.
 	Marks []int64 `json:"marks,omitempty"`
 	// Large says that the rows that came are more than a gateway buffers, so they have left it before the batch's end.

@@ -46,6 +46,7 @@ const (
 	countsUncommitted    bug = "counts a row that never commits"
 	drawsAgain           bug = "gives a committed value again"
 	leavesOrphan         bug = "leaves an orphan"
+	dropsAddition        bug = "commits without an addition"
 	drawsFromCache       bug = "gives values out of order"
 	dropsNotification    bug = "drops a notification"
 	notifiesTwice        bug = "delivers a notification twice"
@@ -288,6 +289,9 @@ func (m *model) draw(t *modelTxn) {
 	}
 	if s.Breaches = new(int64); m.bug == leavesOrphan {
 		*s.Breaches = 1
+	}
+	if s.Surplus = new(int64); m.bug == dropsAddition {
+		*s.Surplus = -5
 	}
 	t.Statements = append(t.Statements, s)
 }

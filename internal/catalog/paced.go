@@ -1,0 +1,57 @@
+package catalog
+
+import "github.com/sluicedb/sluice/internal/catalog/routine"
+
+// A call's query runs to its end, where PostgreSQL would go only as far as a loop or cursor has fetched.
+
+// pacedCalls returns the calls in which f could tell the difference, if their queries have volatile functions.
+func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
+	paced, sites := map[int]routine.Want{}, f.layout().Sites
+	for i := range f.calls {
+		s := new(sites[i])
+		// Whoever calls an SQL function in a select list takes its rows one by one.
+		s.Leaves = s.Leaves || f.Language == "sql" && f.ReturnsSet && i == len(sites)-1
+		switch {
+		case s.Opens && (f.ReturnsCursor || c.seesQueryRun(f, s, sites)):
+			paced[i] = routine.WantCursor
+		case (s.Leaves || s.Body > 0) && c.seesQueryRun(f, s, sites[i-s.Body:i]):
+			paced[i] = routine.WantLoop
+		}
+	}
+	return paced
+}
+
+// seesQueryRun takes the sites that may run between the query's rows.
+func (c *Catalog) seesQueryRun(f *Function, query *routine.Site, between []routine.Site) bool {
+	const writes = Writes | CallWrites
+	u := c.usage(query.Code, f, nil)
+	acts := u.AnyTable || u.Stores || c.Tables(c.withoutSequences(u.SetOff), writes) != ""
+	if acts && (query.Opens || query.Leaves) {
+		return true
+	}
+	for _, site := range between {
+		other := c.usage(site.Code, f, nil)
+		if other.AnyTable && (acts || c.UsesTables(u.SetOff)) || u.AnyTable && c.UsesTables(other.Footprint) {
+			return true
+		}
+		for oid, touch := range u.SetOff {
+			if its := other.Footprint[oid]; its != 0 && (its|touch)&writes != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// UsesTables reports whether a footprint has anything but sequences.
+func (c *Catalog) UsesTables(f Footprint) bool { return len(c.withoutSequences(f)) > 0 }
+
+func (c *Catalog) withoutSequences(f Footprint) Footprint {
+	tables := Footprint{}
+	for oid, touch := range f {
+		if r := c.relationByOID[oid]; r == nil || r.Kind != Sequence {
+			tables[oid] = touch
+		}
+	}
+	return tables
+}
