@@ -47,32 +47,27 @@ END $$;
 -- Follows the user's statement on each shard. It refuses what no shard can support, and keeps Sluice's own objects in step.
 CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED
   SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-  kind CONSTANT text := (SELECT changing FROM sluice.schema_version);
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.refuse(format('%I would be unlogged or temporary, which is not supported', relname),
       'Use an ordinary table or sequence. Unlogged data would be lost at each failover, and sessions share backends.')
-    FROM pg_class WHERE sluice.wrote('{pg_class}') AND oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');
+    FROM pg_class WHERE oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');
   PERFORM sluice.refuse('temporary objects are not supported', 'Create it in an ordinary schema. Sessions share backends.')
     FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema();
   -- No dependency records such a call, so the setting would stay on the backend for other sessions.
   PERFORM sluice.refuse(format('%I calls set_config, which is not supported', name), 'Call it through a function of your own.')
-    FROM (SELECT conname, conbin::text FROM pg_constraint WHERE sluice.wrote('{pg_constraint}') AND oid >= 16384 AND conbin IS NOT NULL
-      UNION ALL SELECT polname, concat(polqual, polwithcheck) FROM pg_policy WHERE sluice.wrote('{pg_policy}')
-      UNION ALL SELECT tgname, tgqual::text FROM pg_trigger WHERE sluice.wrote('{pg_trigger}') AND NOT tgisinternal AND tgqual IS NOT NULL) AS stored (name, expression)
+    FROM (SELECT conname, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
+      UNION ALL SELECT polname, concat(polqual, polwithcheck) FROM pg_policy
+      UNION ALL SELECT tgname, tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL) AS stored (name, expression)
     WHERE expression LIKE '%:funcid ' || 'set_config'::regproc::oid || ' %';
-  IF kind <> 'statement' THEN
+  IF (SELECT changing FROM sluice.schema_version) <> 'statement' THEN
     PERFORM sluice.collect_role_rights();
   END IF;
-  IF kind = 'database' THEN
+  IF (SELECT changing FROM sluice.schema_version) = 'database' THEN
     PERFORM sluice.collect_database();
   END IF;
   PERFORM sluice.admit_owners(), sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
-  PERFORM sluice.inherit_placement() WHERE sluice.wrote('{pg_inherits, pg_seclabel}');
-  PERFORM sluice.settle_sequences() WHERE sluice.wrote('{pg_sequence, pg_attribute, pg_inherits, pg_seclabel}');
-  PERFORM sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins();
-  PERFORM sluice.make_runners() WHERE sluice.wrote('{pg_shdepend, pg_authid, pg_constraint, pg_seclabel, sluice.twins}');
+  PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins(), sluice.make_runners();
   PERFORM sluice.guard_additive(), sluice.watch_publications(), sluice.make_steppers();
 END $$;
 
@@ -80,9 +75,7 @@ CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PR
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.hide_caches();
-  UPDATE sluice.schema_version SET changing = NULL, digest = CASE WHEN sluice.wrote('{pg_authid, pg_auth_members, pg_db_role_setting, pg_database, pg_shdepend}')
-    THEN sluice.digest_of_roles() ELSE coalesce(digest, sluice.digest_of_roles()) END;
-  PERFORM pg_stat_force_next_flush(); -- or sluice.wrote would count this statement's work for the next second's too
+  UPDATE sluice.schema_version SET changing = NULL, digest = sluice.digest_of_roles();
 END $$;
 
 CREATE FUNCTION sluice.changing() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER

@@ -105,10 +105,6 @@ CREATE FUNCTION sluice.settle_scaffolds() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   s record;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_class WHERE relname >= 'sluice_building_' AND relname < 'sluice_building`')
-    AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid >= 16384 AND NOT indisvalid) THEN
-    RETURN;
-  END IF;
   FOR s IN SELECT * FROM sluice.scaffolds LOOP
     IF s.attached THEN
       RAISE serialization_failure USING MESSAGE = format('an index of %s is being built', s.relation::regclass);

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/gateway/twin"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -58,9 +57,6 @@ type change struct {
 	postponed bool
 	// filled is the ID of the global key whose entries a concurrent build has made.
 	filled string
-	// replaces says that the statement may change tables' placements, and moves are theirs. A rehearsal ends once shard 0 has run it.
-	replaces, rehearsal bool
-	moves               []*twin.Move
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }
@@ -194,9 +190,6 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	if c.rehearsal {
-		return errRehearsed
-	}
 	var rest []shardwire.Statement
 	switch {
 	case k == block:
@@ -228,11 +221,32 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
 		return err
 	}
-	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups, c.declareExtent,
-		c.replaceRows, c.repair, c.keepCues, c.keepCrossings, c.keepGlobalKeys, c.dropSwapped} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := c.alignCopiedIndexes(); err != nil {
+		return err
+	}
+	if err := c.checkAttachedIndexes(); err != nil {
+		return err
+	}
+	if err := c.alignKeyIndexes(); err != nil {
+		return err
+	}
+	if err := c.checkLookups(); err != nil {
+		return err
+	}
+	if err := c.declareExtent(); err != nil {
+		return err
+	}
+	if err := c.repair(); err != nil {
+		return err
+	}
+	if err := c.keepCues(); err != nil {
+		return err
+	}
+	if err := c.keepCrossings(); err != nil {
+		return err
+	}
+	if err := c.keepGlobalKeys(); err != nil {
+		return err
 	}
 	return c.do(c.others(), c.copies()...)
 }

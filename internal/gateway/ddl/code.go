@@ -54,7 +54,6 @@ func (c *change) runCode(source string) error {
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
 		return c.explainUnmoved(c.explainForeignKey(c.everywhere(block)))
 	}
-	c.replaces = replacesPlacement(c.Tree)
 	return c.everywhere(single)
 }
 

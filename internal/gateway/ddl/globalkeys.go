@@ -36,7 +36,7 @@ func (c *change) keepGlobalKeys() error {
 		switch k, old := is[id], was[id].GlobalKey; {
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
-		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.moveOf(k) != nil:
+		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		}
 	}
@@ -97,9 +97,7 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 		if err != nil {
 			return err
 		}
-		if watches = append(watches, watch); c.moveOf(k) != nil {
-			watches = append(watches, c.moveOf(k).SwapEntries(k.ID))
-		} else if !k.Filling || c.before.TableKeys()[k.ID].GlobalKey != nil {
+		if watches = append(watches, watch); !k.Filling || c.before.TableKeys()[k.ID].GlobalKey != nil {
 			notes = append(notes, note)
 		}
 	}
@@ -127,7 +125,7 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 
 // seeAllRows is adoptRows, where the transaction's snapshot may lack some.
 func (c *change) seeAllRows(r *catalog.Relation, shards []int) error {
-	moved := c.newlySpread(r) && c.after.Shards > 1 && !c.replaces
+	moved := c.newlySpread(r) && c.after.Shards > 1
 	if c.Options.Level != txn.RepeatableRead || !c.Txn.TookSnapshot() || moved || c.rewrote(r) {
 		return nil
 	}

@@ -76,7 +76,7 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 		case err != nil:
 			return err
 		case got:
-			if err := c.stopKeeping(context.Background(), table); err != nil {
+			if err := c.stopFilling(context.Background(), table); err != nil {
 				return err
 			}
 			return c.dropScaffolds(c.all(), table, "")
@@ -85,14 +85,6 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 			return err
 		}
 	}
-}
-
-// stopKeeping spares a table's writers the upkeep of keys and twins that nobody is building any more.
-func (c *change) stopKeeping(ctx context.Context, table uint32) error {
-	if err := c.stopFilling(ctx, table); err != nil {
-		return err
-	}
-	return c.dropTwins(ctx, table)
 }
 
 // pause comes between two looks of a wait that began then. Cancels and timeouts end it.
@@ -169,7 +161,7 @@ func (c *change) clearWithin(ctx context.Context, patience time.Duration, table 
 			return work(own)
 		})
 	}
-	if err := c.stopKeeping(ctx, table); err != nil {
+	if err := c.stopFilling(ctx, table); err != nil {
 		return err
 	}
 	var count int
@@ -234,7 +226,7 @@ func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 
 // reap clears the tables that have scaffolds on one shard.
 func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client, shard int) error {
-	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT built::pg_catalog.text FROM sluice.scaffolds UNION SELECT built::pg_catalog.text FROM sluice.twins")}}
+	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT DISTINCT built FROM sluice.scaffolds")}}
 	messages, _, err := cluster.ReadWithin(ctx, awayPatience, shard, query)
 	if err != nil {
 		return err
