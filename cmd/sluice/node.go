@@ -67,9 +67,6 @@ func (n *node) command(cmd *cobra.Command, run func(context.Context) error) *cob
 			return err
 		}
 		cores.Init()
-		if cmd.Name() == "meta" { // every answer waits for its beat
-			defer cores.Expedite(0)()
-		}
 		slog.Info("starting", "role", cmd.Name(), "addr", n.addr, "version", version())
 		if err := run(cmd.Context()); !errors.Is(err, context.Canceled) || cmd.Context().Err() == nil {
 			return err

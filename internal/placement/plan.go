@@ -1,6 +1,5 @@
 // Package placement decides where primaries belong: spread evenly over machines
-// and zones, and away from a member that is much slower than its standbys,
-// or whose machine is too weak for them.
+// and zones, and away from a member that is much slower than its standbys.
 //
 // Nothing here may flap. A plan has moves only if they make the spread more
 // even, a primary is left at a greater slowness than keeps one from coming, and
@@ -24,14 +23,11 @@ func SiteOf(addr, zone string) Site {
 
 // Shard is one shard that has a primary.
 type Shard struct {
-	Number  int
 	Members []Site
 	Primary int
 	// Able lists the other members that could take over.
 	Able []int
 }
-
-func (s Shard) site() Site { return s.Members[s.Primary] }
 
 // Move makes the member at index To the primary of the shard at index Shard.
 type Move struct{ Shard, To int }

@@ -100,7 +100,7 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	n.shipper.Store(shipper)
 	context.AfterFunc(ctx, func() { n.shipper.CompareAndSwap(shipper, nil) })
 	if n.Shard == 0 {
-		c := &backup.Cutter{Own: shipper, Topology: n.topology, Dialer: n.dialer, Oracle: n.service.Oracle()}
+		c := &backup.Cutter{Own: shipper, Topology: n.topology, Dialer: n.dialer, Clock: n.service.Oracle().Last}
 		c.Start(ctx)
 		cutter.Store(c)
 		context.AfterFunc(ctx, func() { cutter.CompareAndSwap(c, nil) })

@@ -65,7 +65,6 @@ type node struct {
 	fitness
 	upkeep    upkeep
 	parenting parenting
-	meter     placement.Meter
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
 	// shipper is set while this member serves and has an archive.

@@ -48,7 +48,6 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
-		n.service.NoteTrip(own.Network)
 		if !own.MaybeSlow() || crowdsItself() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue
@@ -173,10 +172,10 @@ func (n *node) onDisk(ctx context.Context, try func() error) error {
 }
 
 // askEach asks all at once, and leaves out the members that fail or take over a second.
-func askEach[M comparable, T any](ctx context.Context, members []M, ask func(context.Context, M) (T, error)) map[M]T {
+func askEach[T any](ctx context.Context, members []int, ask func(context.Context, int) (T, error)) map[int]T {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	answers := map[M]T{}
+	answers := map[int]T{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, i := range members {

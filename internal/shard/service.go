@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -19,8 +18,6 @@ type service interface {
 	Register(*link.Mux)
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
-	Transactions() uint64
-	NoteTrip(time.Duration)
 	Hush() (resume func())
 	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client

@@ -18,7 +18,7 @@ func (n *node) keepSpares(ctx context.Context, leader election.ID) {
 	for rest(ctx, workloadInterval) {
 		var w warmup.Workload
 		if n.dialer.Call(ctx, n.peer(leader.Index).Addr, methodWorkload, struct{}{}, &w) == nil {
-			n.service.Spares().Fit(ctx, w, n.postgres.PID(), n.postgres.IsBusy)
+			n.service.Spares().Fit(ctx, w, n.postgres.PID())
 		}
 	}
 }

@@ -95,7 +95,7 @@ func (l *Local) Write(p []byte) (n int, err error) {
 	t := &l.write
 	t.Lock()
 	defer t.Unlock()
-	if len(p) > 0 && !t.isBulk(len(p)) {
+	if len(p) > 0 && len(p) <= quickBytes {
 		t.buffer = p
 		n, err = t.finish("write", l.rawSocket.Control(l.transmit))
 		if n == len(p) || err != nil && !errors.Is(err, syscall.EAGAIN) {

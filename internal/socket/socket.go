@@ -17,7 +17,7 @@ import (
 
 // quickBytes is the most that is moved behind the runtime's back. Bulk transfers
 // do wake the monitor, since it is what preempts a goroutine that stays busy.
-// They do so only once in bulkBytes, since a few pages of WAL are no bulk.
+// Writes do so only once in bulkBytes, since a few pages of WAL are no bulk.
 const quickBytes, bulkBytes = 16 << 10, 256 << 10
 
 // Conn is a socket with cheaper Read and Write. Deadlines and Close work as usual.
@@ -36,7 +36,7 @@ type transfer struct {
 	attempt func(fd uintptr) bool
 	buffer  []byte
 	moved   int
-	bulk    int // moved in large pieces since the monitor was last woken
+	bulk    int // written in large pieces since the monitor was last woken
 	errno   syscall.Errno
 }
 
@@ -74,18 +74,6 @@ func (c *Conn) mayBlock() {
 	}
 }
 
-// isBulk counts a piece of n bytes, and reports whether it is time to wake the monitor.
-func (t *transfer) isBulk(n int) bool {
-	if n > quickBytes {
-		t.bulk += n
-	}
-	if t.bulk <= bulkBytes {
-		return false
-	}
-	t.bulk = 0
-	return true
-}
-
 // call reports false if the socket is not ready.
 func (t *transfer) call(trap, fd, flags uintptr) bool {
 	for {
@@ -114,7 +102,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	t := &c.read
 	t.Lock()
 	defer t.Unlock()
-	if len(p) == 0 || t.isBulk(t.moved) {
+	if len(p) == 0 || t.moved > quickBytes {
 		n, err := c.Conn.Read(p)
 		t.moved = n
 		return n, err
@@ -130,7 +118,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if c.gathered != nil {
 		return c.gather(p)
 	}
-	if len(p) == 0 || t.isBulk(len(p)) {
+	if len(p) > quickBytes {
+		t.bulk += len(p)
+	}
+	if len(p) == 0 || t.bulk > bulkBytes {
+		t.bulk = 0
 		c.mayBlock()
 		return c.Conn.Write(p)
 	}

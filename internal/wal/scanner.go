@@ -13,8 +13,6 @@ type Scanner struct {
 	// window holds the log from windowAt on.
 	window   []byte
 	windowAt LSN
-	// unwritten is the page at which the next record last broke off.
-	unwritten LSN
 }
 
 // Scanner returns one that starts at a record.
@@ -60,11 +58,6 @@ func (s *Scanner) Scan(until, limit LSN, visit func(*Record) error) error {
 		rest := s.window[at-s.windowAt:]
 		return rest[:min(len(rest), int(PageSize-at%PageSize))], nil
 	}
-	if c.at < until && c.at < s.unwritten {
-		if err := s.probe(); IsFault(err) {
-			return err
-		}
-	}
 	for c.at < until {
 		start, previous := c.at, c.previous
 		s.kept = s.kept[:0]
@@ -77,9 +70,6 @@ func (s *Scanner) Scan(until, limit LSN, visit func(*Record) error) error {
 			s.kept, s.record = nil, Record{} // not to hold so much for good
 		}
 		if err != nil {
-			if c.previous == previous && c.at%PageSize == 0 && IsFault(err) {
-				s.unwritten = c.at
-			}
 			c.moveTo(start)
 			c.previous = previous
 			if errors.Is(err, errUnfinished) {
@@ -92,13 +82,4 @@ func (s *Scanner) Scan(until, limit LSN, visit func(*Record) error) error {
 		}
 	}
 	return nil
-}
-
-// probe spares reading a record's beginning again. PostgreSQL writes whole pages while it loads, so the log then mostly ends within one.
-func (s *Scanner) probe() error {
-	c := &s.cursor
-	defer c.moveTo(c.at)
-	c.moveTo(s.unwritten)
-	_, _, err := c.turn()
-	return err
 }

@@ -43,8 +43,6 @@ const (
 	ticks check = "ticks"
 	// thrift: with nothing wrong, a primary's first round is its last.
 	thrift check = "thrift"
-	// restores: an archive's point has whole transactions with all that they read: those acknowledged before it, and none begun after.
-	restores check = "restores"
 	// protocol: neither machine panics, or gives the other, PostgreSQL or a client what it cannot use.
 	protocol check = "protocol"
 )
@@ -77,9 +75,6 @@ func (w *world) checkHistory() {
 	}
 	if w.violatesOnly(terms, ticks, thrift) {
 		w.checkOrder(t)
-		for _, p := range w.points {
-			w.checkPoint(p)
-		}
 	}
 }
 

@@ -54,9 +54,9 @@ func (n *node) upheldBy(standby string) bool {
 	return !n.deposed || n.ousting == yielded && standby == standbys[0]
 }
 
-// checkThrift passes over schedules in which a home was asked or a point taken, since calls carry no beat.
+// checkThrift passes over schedules in which a home was asked, since a Resolve and its answer carry no beat.
 func (w *world) checkThrift(n *node) {
-	asked := w.archives || slices.ContainsFunc(w.primaries, func(n *node) bool { return n.core.Counts.Questions > 0 })
+	asked := slices.ContainsFunc(w.primaries, func(n *node) bool { return n.core.Counts.Questions > 0 })
 	if rounds := n.rounds.Confirmed(); w.shape.calm && w.shape.beatless == 0 && !asked && rounds > 1 {
 		w.broke(thrift, "shard %d has run %d rounds", n.shard, rounds)
 	}

@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/archive"
 	"github.com/sluicedb/sluice/internal/link"
-	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
 // The calls that reach a Shipper's Ready and Secure.
@@ -33,16 +34,19 @@ const (
 )
 
 // Cutter publishes a point every second, and removes what is too old.
-// A point holds the snapshot at one timestamp.
+//
+// It pauses commits on all shards, and only then asks each where its log ends, which ends that shard's pause.
+// So there is a moment that follows the start of every commit in the point, and precedes every shard's position.
+// All that such a commit rests on was logged by then: its prepares, its home's decision, and whatever it read.
 type Cutter struct {
 	// Own is shard 0's Shipper, which finds out whose the archive is.
 	Own      *Shipper
 	Topology *topology.Client
 	Dialer   *link.Dialer
-	Oracle   *oracle.Client
+	// Clock gives a recent tick, since those of idle shards stand still.
+	Clock func() timestamp.Timestamp
 
-	// notice is how far ahead the next cut is announced, and audits has one for each shard. Both belong to publish.
-	notice time.Duration
+	// audits has one for each shard, and belongs to publish.
 	audits []*audit
 
 	mu       sync.Mutex
@@ -101,7 +105,7 @@ func (c *Cutter) note(latest, taken time.Time, err error) {
 
 // Start begins to publish, until ctx ends.
 func (c *Cutter) Start(ctx context.Context) {
-	c.progress.since, c.notice = time.Now(), maxNotice/2
+	c.progress.since = time.Now()
 	span := max(c.Own.Keep/filesPerKeep, interval)
 	go c.publish(ctx, span)
 	go func() {
@@ -109,7 +113,7 @@ func (c *Cutter) Start(ctx context.Context) {
 			if !c.Own.owns() {
 				continue
 			}
-			if err := c.Own.Dir.Prune(time.Now(), c.Oracle.Last(), c.Own.Keep); err != nil {
+			if err := c.Own.Dir.Prune(time.Now(), c.Clock(), c.Own.Keep); err != nil {
 				slog.Warn("cannot remove old backups", "error", err)
 			}
 		}
@@ -195,9 +199,15 @@ func (c *Cutter) ready(ctx context.Context) ([]string, error) {
 }
 
 func (c *Cutter) take(ctx context.Context, addrs []string) (archive.Point, error) {
-	cuts, moment, err := c.cut(ctx, addrs)
-	point := archive.Point{Time: moment, Tick: c.Oracle.Last().Tick, Shards: make([]archive.Place, len(addrs))}
-	if err != nil {
+	id, cuts := rand.Uint64(), make([]primary.Cut, len(addrs))
+	unpaused := onAll(ctx, addrs, primary.PauseLimit, func(ctx context.Context, shard int) error {
+		return c.Dialer.Call(ctx, addrs[shard], primary.MethodPause, id, &struct{}{})
+	})
+	point := archive.Point{Time: time.Now(), Tick: c.Clock().Tick, Shards: make([]archive.Place, len(addrs))}
+	uncut := onAll(ctx, addrs, interval, func(ctx context.Context, shard int) error {
+		return c.Dialer.Call(ctx, addrs[shard], primary.MethodCut, id, &cuts[shard])
+	})
+	if err := cmp.Or(unpaused, uncut); err != nil {
 		return point, err
 	}
 	for _, cut := range cuts {

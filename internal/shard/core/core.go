@@ -68,8 +68,9 @@ type Core struct {
 	// coverage says how far the term is known to have lasted.
 	coverage confirm.Coverage
 	epochs   epochs
-	cut      cut
-	split    splitting
+	// pausedUntil holds all commits back.
+	pausedUntil time.Duration
+	split       splitting
 
 	schema uint64
 	// changes are the latest commits that changed it, and remembered the version before the first of them.
@@ -107,12 +108,8 @@ func (c *Core) Step(now time.Duration, e *Event, out *Effects) {
 		c.raiseDurable(e.LSN)
 	case e.Kind == Confirmed:
 		c.raiseConfirmed(e.Round)
-	case e.Kind == CutAnnounced:
-		c.announceCut(e.At)
-	case e.Kind == CutPassed:
-		c.passCut(e.At)
-	case e.Kind == CutEnded:
-		c.endCut(e.At)
+	case e.Kind == Paused:
+		c.pause(e.Until)
 	case e.Kind == Swept:
 		c.swept(e.Split.Mark)
 	case b.state != ended:

@@ -21,8 +21,7 @@ const (
 var epochResource = waits.Resource{Kind: waits.Epoch}
 
 type epochs struct {
-	// slack is added to a hurriedEpoch.
-	length, slack time.Duration
+	length time.Duration
 	// opened is when the last one began, and due when the next will, or zero.
 	opened, due time.Duration
 	// serial numbers them, and flying counts the last one's Jobs that have not ended.
@@ -36,9 +35,6 @@ type epochs struct {
 
 // Pace sets the length of an epoch. With zero, everything is flushed at once.
 func (c *Core) Pace(length time.Duration) { c.epochs.length = length }
-
-// Slacken lets pressed branches wait that much longer for an epoch.
-func (c *Core) Slacken(slack time.Duration) { c.epochs.slack = slack }
 
 func (c *Core) paced() bool { return c.epochs.length > 0 && c.branches >= epochCompany }
 
@@ -71,7 +67,7 @@ func (c *Core) pressed(b *Branch) bool {
 // hurry brings the next epoch forward, if anything waits for it.
 func (c *Core) hurry() {
 	if c.epochs.due != 0 {
-		c.planEpoch(min(c.epochs.length, hurriedEpoch+c.epochs.slack))
+		c.planEpoch(min(c.epochs.length, hurriedEpoch))
 	}
 }
 

@@ -21,10 +21,8 @@ const (
 	Durable
 	// Confirmed says that no later term had begun when Round did.
 	Confirmed
-	// CutAnnounced holds back the commits after At. CutPassed says that the oracle has passed At, and CutEnded lets them go.
-	CutAnnounced
-	CutPassed
-	CutEnded
+	// Paused says that no commit may become visible before Until. Zero ends a pause.
+	Paused
 	// Swept says that the strays of a Split have been deleted.
 	Swept
 
@@ -75,7 +73,7 @@ type Event struct {
 	Xid        uint64
 	LSN        wal.LSN
 	Round      confirm.Round
-	At         timestamp.Timestamp
+	Until      time.Duration
 	Cleared    bool
 }
 

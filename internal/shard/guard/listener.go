@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,9 +33,9 @@ var goOn = reply{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 
 // listener gets the calls that a filter has stopped.
 type listener struct {
-	file       *os.File
-	raw, relay syscall.RawConn
-	run        run
+	file *os.File
+	raw  syscall.RawConn
+	run  run
 }
 
 // listen puts the calling thread under the filter.
@@ -63,20 +64,17 @@ func listen() (*listener, error) {
 	default:
 		return nil, fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
 	}
+	// Go's poller then waits for it. A node may have a single thread, which a wait in the kernel would hold up.
+	_ = unix.SetNonblock(int(fd), true)
 	l := &listener{file: os.NewFile(fd, "seccomp")}
-	if err := l.run.prepare(fd); err != nil {
-		l.close()
-		return nil, err
-	}
-	// These fail only for a nil file.
-	l.raw, _ = l.file.SyscallConn()
-	l.relay, _ = l.run.relay.SyscallConn()
-	return l, nil
+	l.run.prepare(fd)
+	l.raw, err = l.file.SyscallConn()
+	return l, err
 }
 
 func (l *listener) close() {
-	l.run.close()
 	_ = l.file.Close()
+	l.run.close()
 }
 
 // ioctl is for requests that do not block.
@@ -88,18 +86,32 @@ func ioctl[T any](fd, request uintptr, argument *T) unix.Errno {
 	}
 }
 
+// hasCall is needed because the request for a call blocks, whatever the file's mode.
+func hasCall(fd uintptr, within time.Duration) bool {
+	for {
+		poll, limit := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(within))
+		_, _, errno := unix.RawSyscall(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&limit)))
+		// A signal shows in either way, and no event would follow for a call that is there already.
+		if errno != unix.EINTR && poll.Revents&unix.POLLERR == 0 {
+			return poll.Revents&unix.POLLIN != 0
+		}
+	}
+}
+
 // receive waits for the next call. Only one goroutine may use it.
 func (l *listener) receive(c *call) error {
 	var errno unix.Errno
-	err := l.relay.Read(func(uintptr) bool {
-		for l.run.hasCall() {
+	l.run.giveWay()
+	err := l.raw.Read(func(fd uintptr) bool {
+		for hasCall(fd, l.run.patience()) {
 			// A signal to the caller may have taken the call back.
 			*c = call{}
-			if errno = ioctl(l.run.listener, unix.SECCOMP_IOCTL_NOTIF_RECV, c); errno != unix.ENOENT {
-				l.run.note(c.pid)
+			if errno = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, c); errno != unix.ENOENT {
+				l.run.note(fd)
 				return true
 			}
 		}
+		l.run.pause(fd)
 		return false
 	})
 	if err == nil && errno != 0 {

@@ -26,9 +26,8 @@ type termLog struct {
 	dir     *os.File
 	tracker *damage.Tracker
 	// Flushes and the looks for bulk writers have connections to themselves, since replies wait for both.
-	flusher        flusher
-	looker, tender keptConn
-	writers        atomic.Pointer[writers]
+	flusher, looker, tender keptConn
+	writers                 atomic.Pointer[writers]
 }
 
 // Log returns the Stream of the term for which PostgreSQL has been promoted, or nil.
@@ -52,7 +51,7 @@ func (s *Server) openLog(history wal.History) error {
 	if err != nil {
 		return err
 	}
-	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: flusher{server: s, term: history.Timeline}, looker: keptConn{server: s}, tender: keptConn{server: s}}
+	log := &termLog{term: history.Timeline, server: s, dir: dir, flusher: keptConn{server: s}, looker: keptConn{server: s}, tender: keptConn{server: s}}
 	log.tracker = s.latest.Load().tracker
 	log.tracker.Lead(history)
 	if err := log.tracker.WatchFiles(s.latest.Load().lifetime()); err != nil {
@@ -92,8 +91,13 @@ func (s *Server) HandOver(patience, sending time.Duration) {
 	}
 }
 
+// flushLog commits, since that is the only way in which SQL can flush the log.
+const flushLog = "BEGIN; SELECT pg_logical_emit_message(true, 'sluice', ''); COMMIT;"
+
 // Flush implements replicate.Primary.
-func (l *termLog) Flush(ctx context.Context) (wal.LSN, error) { return l.flusher.flush(ctx) }
+func (l *termLog) Flush(ctx context.Context) (wal.LSN, error) {
+	return l.flusher.position(ctx, l.term, flushLog)
+}
 
 // Flushed implements replicate.Primary.
 func (l *termLog) Flushed(ctx context.Context) (wal.LSN, error) {

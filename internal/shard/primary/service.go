@@ -87,10 +87,9 @@ type Term struct {
 
 // Service answers the shard protocol, with NotPrimary between terms.
 type Service struct {
-	config   Config
-	serving  atomic.Pointer[term]
-	sampler  warmup.Sampler
-	distance distance
+	config  Config
+	serving atomic.Pointer[term]
+	sampler warmup.Sampler
 	// past sums the counts of earlier terms.
 	past atomic.Pointer[counts]
 }
@@ -126,9 +125,8 @@ func (s *Service) Register(mux *link.Mux) {
 	handleCall(s, mux, shardwire.MethodLookup, (*term).lookup)
 	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
 	handleCall(s, mux, split.MethodSeal, (*term).seal)
-	handleCall(s, mux, MethodAnnounce, (*term).announceCut)
-	handleCall(s, mux, MethodPass, (*term).passCut)
-	handleCall(s, mux, MethodCut, (*term).fetchCut)
+	handleCall(s, mux, MethodPause, (*term).pauseCommits)
+	handleCall(s, mux, MethodCut, (*term).cut)
 }
 
 type ignore struct{}
@@ -141,7 +139,7 @@ func (ignore) Closed(error)              {}
 func (s *Service) Serve(ctx context.Context, number Term) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	t := &term{Term: number, config: &s.config, distance: &s.distance, ctx: ctx, end: end, began: time.Now()}
+	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now()}
 	if err := t.start(); err != nil {
 		return err
 	}

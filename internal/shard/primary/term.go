@@ -39,7 +39,6 @@ type term struct {
 	outcomes  *outcome.Store
 	orders    *callback.Orders
 
-	distance *distance
 	calls    atomic.Int32
 	sweep    sweep
 	examiner examiner
@@ -80,7 +79,7 @@ type term struct {
 	inspector inspector
 	profiles  map[profileKey]*pool.Profile
 	heat      heat.Counter
-	cut       passedCut
+	pause     pause
 	hushed    bool
 	holders   []*holder // oldest first
 	bare      int       // statements running outside a transaction block
@@ -195,7 +194,7 @@ func (t *term) tick() {
 		cores.Adjust()
 		t.mu.Lock()
 		t.ringsAt = 0
-		t.pace()
+		t.core.Pace(epochLength())
 		t.step(&core.Event{Kind: core.Tick})
 		t.unlock()
 	}

@@ -21,8 +21,7 @@ const (
 	// One spare of the node's own goes with each ownShare of the clients'.
 	ownShare = 8
 	// stepPause follows each connection and each statement, which take a few milliseconds.
-	// At that pace the standbys of 8 shards take half a core, so those of a busy shard wait for busyPause.
-	stepPause, busyPause = 100 * time.Millisecond, 400 * time.Millisecond
+	stepPause = 100 * time.Millisecond
 )
 
 // selectCatalog gives the schema version, a blank, and all else that a backend keeps from its start.
@@ -56,7 +55,7 @@ type spare struct {
 }
 
 // Fit brings the spares in line with a workload, slowly. It takes the process id of the standby's postmaster.
-func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int, isBusy func() bool) {
+func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int) {
 	if w.Backends < fewestBackends || len(w.Statements) == 0 {
 		s.drop()
 		return
@@ -68,18 +67,12 @@ func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int, isBusy fun
 	if !s.areFor(w.Schema) {
 		return // replay is behind, or the workload is
 	}
-	rest := func() bool {
-		if isBusy() {
-			return alarm.Sleep(ctx, busyPause)
-		}
-		return alarm.Sleep(ctx, stepPause)
-	}
 	s.clients = slices.DeleteFunc(s.clients, (*spare).Broken)
 	for i := 0; i < min(w.Backends, mostSpares) && ctx.Err() == nil; i++ {
-		if i == len(s.clients) && (!rest() || s.add(ctx, w.anyRole()) != nil) {
+		if i == len(s.clients) && s.add(ctx, w.anyRole()) != nil {
 			return // a standby does not always take connections
 		}
-		s.clients[i].learn(ctx, w, rest)
+		s.clients[i].learn(ctx, w)
 		spareGauge.Set(float64(len(s.clients)))
 	}
 }
@@ -138,6 +131,7 @@ func (s *Spares) add(ctx context.Context, role string) error {
 		}
 		s.own = append(s.own, b)
 	}
+	alarm.Sleep(ctx, stepPause)
 	b, err := s.Server.Connect(ctx, role, s.ClientSettings)
 	if err == nil {
 		s.clients = append(s.clients, &spare{b, role, map[textKey]bool{}})
@@ -157,12 +151,12 @@ func (w *Workload) anyRole() (role string) {
 }
 
 // learn plans the statements of the spare's role that it has not yet.
-func (b *spare) learn(ctx context.Context, w Workload, rest func() bool) {
+func (b *spare) learn(ctx context.Context, w Workload) {
 	if len(b.planned) > maxSampled {
 		b.Close()
 	}
 	for i := range w.Statements {
-		if st := &w.Statements[i]; st.Role == b.role && !b.planned[st.key()] && !b.Broken() && rest() {
+		if st := &w.Statements[i]; st.Role == b.role && !b.planned[st.key()] && !b.Broken() && alarm.Sleep(ctx, stepPause) {
 			b.planned[st.key()] = true
 			b.plan(ctx, st, w.Schema)
 		}
