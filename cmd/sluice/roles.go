@@ -169,7 +169,6 @@ func gatewayTuning(c *gateway.Config) *pflag.FlagSet {
 	flags.Var((*byteSize)(&c.SlowestExport), "slowest-export", "how much of a large result may still be fetched each second while it makes way for short transactions (default 16MiB)")
 	flags.Var((*byteSize)(&c.SlotLag), "max-slot-lag", "how much of the change feed a slot may fall behind before it is lost (default 4GiB)")
 	flags.DurationVar(&c.AdmissionDelay, "admission-delay", 0, "how long a new transaction may wait for a congested shard before it is refused (default 100ms)")
-	flags.BoolVar(&c.AssumeOpenLoop, "assume-open-loop", false, "refuse overload also to clients that have never paused, which otherwise wait")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 0, "how long open transactions may go on once a gateway is told to stop (default 5s)")
 	retentionFlag(flags, &c.Retention)
 	return flags

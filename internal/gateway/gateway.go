@@ -61,8 +61,6 @@ type Config struct {
 	SpillBytes int64
 	// AdmissionDelay is how long a new transaction may wait for a congested shard. It defaults to 100 ms.
 	AdmissionDelay time.Duration
-	// AssumeOpenLoop is as in admit.Gate.
-	AssumeOpenLoop bool
 	// SlowestExport is the bytes a second that a large result keeps while it makes way for short transactions. It defaults to 16 MiB.
 	SlowestExport int64
 	// Retention is how long shards keep outcomes. It defaults to 24 hours.
@@ -135,6 +133,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = clock.Run(links) })
 	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
+	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	level, err := enter(ctx, nodes, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version})
 	if err != nil {
@@ -145,10 +144,6 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cluster.WatchService(links) })
 
 	admission := admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)
-	if cfg.AssumeOpenLoop {
-		admission.AssumeOpenLoop()
-	}
-	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size()), admission) })
 	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
 	background.Go(func() { admission.WatchForPauses(links) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})

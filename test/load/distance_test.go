@@ -3,10 +3,8 @@ package load
 
 import (
 	"encoding/json"
-	"errors"
 	"flag"
 	"os/exec"
-	"slices"
 	"testing"
 	"time"
 
@@ -32,10 +30,6 @@ func TestPreparedTransactionsDrainBehindSlowLinks(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	testcluster.Lengthen(t, func(factor int) error { return strandCommits(t, time.Duration(factor)*16*time.Second) })
-}
-
-func strandCommits(t *testing.T, length time.Duration) (missing error) {
 	c := testcluster.New(t, testcluster.Options{Shards: *shards, Replicas: 3, ShardFlags: []string{"--max-backends=400"}})
 	slow, err := distance.NewLine(*delay)
 	testcluster.Check(t, err)
@@ -52,20 +46,15 @@ func strandCommits(t *testing.T, length time.Duration) (missing error) {
 
 	// It fails if any balance is wrong.
 	bench := exec.Command(c.Program, "bench", "overload", "--dir", c.Dir, "--span", *span, "--rows=200000", "--sessions", *sessions,
-		"--warmup=12s", "--duration="+length.String(), "--kill-gateway=3s", "--kill-primary=8s", "--json=-")
+		"--warmup=12s", "--duration=16s", "--kill-gateway=3s", "--kill-primary=8s", "--json=-")
 	bench.Stderr = t.Output()
 	output, err := bench.Output()
 	testcluster.Check(t, err)
 	var report drive.Report
 	testcluster.Check(t, json.Unmarshal(output, &report))
 	t.Logf("%.0f commits a second; %v", report.Summarize().Transactions, report.Worst)
-	if at := slices.Index(report.Missed, "no new primary served before the run ended"); at >= 0 {
-		missing = errors.New(report.Missed[at])
-		report.Missed = slices.Delete(report.Missed, at, at+1)
-	}
 	if most := report.Worst["prepared_on_one_shard"]; len(report.Missed) > 0 || most == 0 || most >= maxPrepared {
 		t.Errorf("%v were prepared on one shard; missed: %q", most, report.Missed)
 	}
 	testcluster.Eventually(t, "nothing is in doubt", func() bool { return c.Status(t.Context()).InDoubt == 0 })
-	return missing
 }

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
-	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -21,21 +18,14 @@ func TestALoginAsksAnyShardThatAnswers(t *testing.T) {
 			testcluster.Check(t, syscall.Kill(pid, s))
 		}
 	}
-	// A gateway goes by what it last read after 250 ms, which a busy machine may take to ask a third shard.
-	for i, refusals := 0, 0; refusals < 3; i++ {
+	for i := range 3 {
 		old := dsnFor(t, 1, "rotated", fmt.Sprint("p", i), "")
 		testcluster.Dial(t, old)
 		admin.Run("alter role rotated password 'p%d'", i+1)
-		signal(syscall.SIGSTOP)
-		began := time.Now()
-		conn, err := pgconn.Connect(t.Context(), old)
-		took := time.Since(began)
-		signal(syscall.SIGCONT)
-		if err == nil && took > 250*time.Millisecond && i-refusals < 3 {
-			testcluster.Check(t, conn.Close(t.Context()))
-			continue
-		}
-		testcluster.WantError(t, err, "28P01")
-		refusals++
+		func() {
+			signal(syscall.SIGSTOP)
+			defer signal(syscall.SIGCONT)
+			wantRefusal(t, "28P01", old)
+		}()
 	}
 }

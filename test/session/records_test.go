@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"os/exec"
 	"sync"
 	"testing"
 
@@ -56,8 +55,7 @@ func TestResultsOfEverySizeReachPsycopg(t *testing.T) {
 	var readers sync.WaitGroup
 	for share := range shares {
 		readers.Go(func() {
-			// The script limits each query's time.
-			reader := exec.CommandContext(t.Context(), python, drivers+"sizes.py", cluster.DSNs()[0]+"?sslmode=require", fmt.Sprint(share), fmt.Sprint(shares))
+			reader := command(t, python, drivers+"sizes.py", cluster.DSNs()[0]+"?sslmode=require", fmt.Sprint(share), fmt.Sprint(shares))
 			if out, err := reader.CombinedOutput(); err != nil {
 				t.Errorf("%v\n%s", err, out)
 			}

@@ -23,7 +23,7 @@ func TestALongStatementDoesNotWaitForAnothersLock(t *testing.T) {
 		_, err := blocked.Exec(t.Context(), "long")
 		done <- err
 	}()
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience) // a wait for room ends sooner, in 53200
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	for waits := false; !waits; time.Sleep(10 * time.Millisecond) {
 		testcluster.Check(t, other.QueryRow(ctx, "select exists (select from pg_locks where relation = 'm'::regclass and not granted)").Scan(&waits))

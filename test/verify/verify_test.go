@@ -79,7 +79,7 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	}
 }
 
-const overload = "--shards 3 --replicas 1 --faults none --clients 1500 --shard-flag=--max-backends=16 --gateway-flag=--assume-open-loop --duration 15s"
+const overload = "--shards 3 --replicas 1 --faults none --clients 1500 --shard-flag=--max-backends=16 --duration 15s"
 
 func TestPromisesHoldUnderOverload(t *testing.T) {
 	if !*long {
@@ -98,7 +98,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	} else {
 		t.Log("no partition is tried: that needs root, namespaces and iproute2")
 	}
-	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4 --duration 6m --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
+	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4 --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
 	for _, kind := range kinds {
 		if report.Faults[kind] == nil {
 			t.Errorf("%s was not injected", kind)

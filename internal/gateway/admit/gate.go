@@ -2,8 +2,9 @@
 //
 // Shards report how long work has queued for their backends, and whether their processors are
 // saturated, in which case the round trips to them show the queue. So does the time that requests spend on the way. A Gate has one window for each shard, which narrows while that shard is congested.
-// Attempts that do not fit wait here, where they hold nothing. Arrivals are refused only when a crowd has a
-// long wait ahead and does not shrink, its clients are an open loop (loop.go), and no stall explains it (arrears.go).
+// Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait ahead, and
+// does not shrink, are the overdue refused: soon in an open loop, and late in a closed one. Refusing on arrival would be quicker,
+// but clients then return so fast that refusals take all the CPU.
 //
 // Slow statements and waits for locks never narrow a window by themselves, since turning others
 // away would not shorten them. Nor does a congested shard hold up an attempt that starts elsewhere.
@@ -63,15 +64,11 @@ type Gate struct {
 	maxDelay time.Duration
 	bounds   bounds
 	gateways func() int
-	// after is time.AfterFunc, but for tests.
-	after func(time.Duration, func())
 	// lines is by shard. It only grows, under mu.
 	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
 	ticking atomic.Bool
 	mood    atomic.Pointer[mood]
-	// allowance is how many more may be refused in this interval.
-	allowance atomic.Int64
 
 	mu       sync.Mutex
 	ticked   time.Time
@@ -92,12 +89,6 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 // ShareWith takes a function that counts the cluster's gateways. It must come before any other call.
 func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
 
-// AssumeOpenLoop has overload refused however the clients behave. It must come before any other call.
-//
-// That sheds a load whose sessions have had work in arrears ever since they connected. It is off by default, since a closed
-// loop looks just the same, and may take a refusal as fatal. Turn it on if no client is one. See journal/overload.md.
-func (g *Gate) AssumeOpenLoop() { g.shedding.loop.assumed = true }
-
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
 	return newGate(g.budget, len(*g.lines.Load()), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
@@ -105,8 +96,7 @@ func (g *Gate) NewBulk() *Gate {
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, gateways: func() int { return 1 }}
-	g.after = func(d time.Duration, f func()) { time.AfterFunc(d, f) }
-	g.shedding = shedding{delay: float64(maxDelay) / float64(interval), calm: true}
+	g.shedding.delay = float64(maxDelay) / float64(interval)
 	g.mood.Store(new(g.shedding.mood()))
 	g.lines.Store(new([]*line))
 	g.line(shards - 1)
@@ -122,7 +112,7 @@ func (g *Gate) line(shard int) *line {
 	defer g.mu.Unlock()
 	lines := slices.Clip(*g.lines.Load())
 	for len(lines) <= shard {
-		lines = append(lines, &line{window: newWindow(g.bounds), allowance: &g.allowance})
+		lines = append(lines, &line{window: newWindow(g.bounds)})
 	}
 	g.lines.Store(&lines)
 	return lines[shard]
@@ -231,7 +221,7 @@ func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
 
 func (g *Gate) keepTicking() {
 	if !g.ticking.Load() && g.ticking.CompareAndSwap(false, true) {
-		g.after(interval, g.tick)
+		time.AfterFunc(interval, g.tick)
 	}
 }
 
@@ -242,14 +232,13 @@ func (g *Gate) tick() {
 	g.ticking.Store(false) // first, so that an attempt that enters meanwhile is not left without a tick
 	// A gateway that is short of processors comes late.
 	now := time.Now()
-	span := max(float64(now.Sub(g.ticked))/float64(interval), 1)
+	span := min(max(float64(now.Sub(g.ticked))/float64(interval), 1), lifetime)
 	g.ticked = now
-	g.allowance.Store(g.shedding.allowance()) // first, so that the overdue go before new arrivals
 	var all demand
 	var busy bool
 	var saturated, sessions int
 	for _, l := range *g.lines.Load() {
-		st := l.tick(g, min(span, lifetime))
+		st := l.tick(g, span)
 		all.add(st.demand)
 		busy = busy || st.busy
 		if st.saturated {
@@ -259,7 +248,7 @@ func (g *Gate) tick() {
 	}
 	g.mean = float64(sessions) / float64(max(saturated, 1))
 	g.dazed = max(g.dazed-1, 0)
-	g.shedding.advance(all, min(span, warmUp))
+	g.shedding.advance(all)
 	if m := g.shedding.mood(); m != *g.mood.Load() {
 		g.mood.Store(&m)
 	}

@@ -24,11 +24,8 @@ type line struct {
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
-	// short is how many may wait during refusals, of which allowance has how many are left in this interval, for all lines.
-	short     int
-	allowance *atomic.Int64
-	// tally has the counts of this interval's demand.
-	tally demand
+	// These are for this interval's demand.
+	arrived, paced, served, returned int
 	// pressed counts the intervals in a row that have ended with some waiting.
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
@@ -43,7 +40,6 @@ type Place struct {
 	since    time.Time
 	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
-	retry    bool
 	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one waited, and then ran.
 	refusedIn int
 	served    bool
@@ -63,14 +59,11 @@ func (p *Place) Leave() {
 	next.rhythm.leftAt = time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.tally.held--
 	switch {
 	case p.passed:
-		if l.ended++; !p.retry {
-			l.tally.ended++
-		}
+		l.ended++
 		if !p.since.IsZero() {
-			l.tally.served++
+			l.served++
 			next.served = true
 		}
 		if p.admitted >= l.oldest {
@@ -91,12 +84,11 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.line, p.retry = l, claim == Retry
-	l.tally.held++
+	p.line = l
 	if p.served && now.Sub(p.rhythm.leftAt) < m.straightBack {
-		l.tally.returned++
+		l.returned++
 	}
-	if claim == Holding || claim == Reading && l.readsFindRoom() || !l.full() {
+	if claim == Holding || claim == Reading && l.readsCongested == 0 || !l.full() {
 		l.pass(p)
 		return nil
 	}
@@ -105,33 +97,13 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 	p.queue = &l.retries
 	if claim != Retry {
 		p.queue = &l.queue
-		if l.tally.queued++; p.rhythm.paced(m.era) {
-			l.tally.paced++
+		if l.arrived++; p.rhythm.paced(m.era) {
+			l.paced++
 		}
 	}
 	*p.queue = append(*p.queue, p)
-	verdict := p.verdict
-	if m.spell > 0 && !p.retry && len(l.queue) > l.short {
-		l.refuse(p, m.spell)
-	}
-	return verdict
+	return p.verdict
 }
-
-// refuse turns away p, which is at one end of the queue, and reports whether it may.
-func (l *line) refuse(p *Place, spell int) bool {
-	if l.congested == 0 || l.allowance.Add(-1) < 0 {
-		return false
-	}
-	if p.refusedIn != spell {
-		p.refusedIn = spell
-		l.tally.refused++
-	}
-	p.answer(ErrCongested)
-	return true
-}
-
-// readsFindRoom is bounded, since congestion can take a second to show, and thousands of reads would be in flight by then.
-func (l *line) readsFindRoom() bool { return l.readsCongested == 0 && l.flying < l.limit+l.open() }
 
 func (l *line) waiting() int { return len(l.queue) + len(l.retries) }
 
