@@ -38,7 +38,7 @@ The last two were found by reading all that depends on a placement, before the f
 | to plain | 15.0 (0.32) | 205 (1.67) |
 | `create_distributed_table`, for comparison | 4.0 (3.92) | 52 (51) |
 
-The pause grew with the size. Those runs dropped the old files in the switch, and `COMMIT PREPARED` removes files before it lets go of its locks. They now go in a transaction of their own. The [next run](../docs/placement.md#what-clients-see) had two shorter pauses and two longer ones, so on this machine that gain is not shown. We have not found where those two fell.
+The pause grew with the size. Those runs dropped the old files in the switch, and `COMMIT PREPARED` removes files before it lets go of its locks. They now go in a transaction of their own. The next run had two shorter pauses and two longer ones, so on this machine that gain is not shown. We have not found where those two fell.
 
 ## Left open
 

@@ -194,9 +194,6 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 			}
 		}
 	}
-	catches := u.Calls && (f.layout == nil || f.layout() == nil || f.layout().Catches())
-	draws := u.Draws && slices.ContainsFunc(c.calledBy(f.code), func(g *Function) bool { return g.Builtin() && g.Draws })
-	u.AwaitsCalls = u.AwaitsCalls || catches || draws
 	if u.Calls && u.SetsConstraints {
 		u.unfit = "runs SET CONSTRAINTS, and uses rows of other shards"
 	}
@@ -209,17 +206,6 @@ func callingEffects(f *Function, far Usage) Effects {
 		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
 	}
 }
-
-// AsCall returns what a function amounts to for a statement that has the gateway run it.
-func (c *Catalog) AsCall(f *Function) *Function {
-	far, called := Usage{Effects: f.Effects, Footprint: f.Footprint}, *f
-	called.Reach, called.Effects, called.Footprint = Anywhere, callingEffects(f, far), c.calledFootprint(far)
-	called.Code, called.Rereads = true, f.Rereads
-	return &called
-}
-
-// ReturnsVoid reports whether f has no result.
-func (f *Function) ReturnsVoid() bool { return f.Result == voidOID }
 
 func (c *Catalog) calledFootprint(far Usage) Footprint {
 	called := Footprint{}

@@ -62,8 +62,6 @@ type Effects struct {
 	SetsConstraints bool
 	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
 	Calls, CallsSteadily bool
-	// AwaitsCalls says that it could tell if an insert that it has called for ran later: by a handler, or by a sequence.
-	AwaitsCalls bool
 	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
 	Defers, CallsDefer bool
 }
@@ -99,7 +97,6 @@ func (e *Effects) Add(other Effects) {
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
 	e.Calls = e.Calls || other.Calls
 	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
-	e.AwaitsCalls = e.AwaitsCalls || other.AwaitsCalls
 	e.Defers = e.Defers || other.Defers
 	e.CallsDefer = e.CallsDefer || other.CallsDefer
 }

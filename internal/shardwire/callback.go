@@ -88,8 +88,6 @@ type Callback struct {
 	Call
 	// Batch, for CueDeferred, is the Times.Batch in which the trigger was queued.
 	Batch int64 `json:",omitempty"`
-	// Posts are the calls that the code has made since it last stopped, without waiting for them.
-	Posts []Call `json:",omitempty"`
 	// Standing is that of the last Reply that no exception has undone since.
 	Standing int64
 	// Entered, unless zero, is the rank of the outermost block with a handler that the code has entered since then.
@@ -113,8 +111,6 @@ type Call struct {
 	InTrigger bool `json:",omitempty"`
 	// Role is the current one. The code cannot forge that, as it can its statement and settings.
 	Role string `json:",omitempty"`
-	// Site is a hash of its statement, role and settings.
-	Site int64 `json:",omitempty"`
 	// Settings has names and values in turn.
 	Settings []string `json:",omitempty"`
 }
@@ -127,8 +123,6 @@ type Reply struct {
 	// Passes is how many rows a Cue lets through, or -1 for all.
 	Passes   int64
 	Standing int64
-	// Posting, unless empty, is a credit and then the Sites that may be posted for it. Each post takes one, and one more for each 2 KiB.
-	Posting []int64 `json:",omitempty"`
 }
 
 // Append adds c to some Rows.

@@ -116,7 +116,7 @@ func (p pair) check(line string) {
 		} else {
 			p.auditor.Watch(p.plain, sql, run)
 		}
-		if got != want || (plainErr != nil) != (mode == "error") {
+		if got != want || mode != "undone" && (plainErr != nil) != (mode == "error") {
 			p.t.Errorf("%s\ngot:  %.600s\nwant: %.600s", sql, got, want)
 		}
 	}

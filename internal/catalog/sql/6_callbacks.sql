@@ -19,7 +19,6 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
---   9     and on: shardwire.Reply.Posting
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
@@ -227,7 +226,7 @@ CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGU
 DECLARE
   reply CONSTANT jsonb := pg_sluice.serve('call', report);
   unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
-    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint || translate(reply ->> 'Posting', '[]', '{}')::bigint[]);
+    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint);
 BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
 END $$;
@@ -245,16 +244,11 @@ CREATE FUNCTION pg_sluice.call(role name, statement text, want text, steady bool
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   state CONSTANT bigint[] := pg_sluice.state();
-  site CONSTANT bigint := hashtextextended(concat(role, want, statement, settings), 0);
   report CONSTANT json := json_build_object('Role', role, 'SQL', statement, 'Want', want, 'Steady', steady, 'Packed', arguments, 'Settings', settings,
-    'Triggers', pg_trigger_depth(), 'InTrigger', sluice.backend_trigger_depth() > state[4], 'Site', site);
-  unused text;
+    'Triggers', pg_trigger_depth(), 'InTrigger', sluice.backend_trigger_depth() > state[4]);
 BEGIN
   IF statement IS NULL THEN
     RAISE null_value_not_allowed USING MESSAGE = 'query string argument of EXECUTE is null';
-  ELSIF state[9] > 0 AND site = ANY (state[10:]) THEN
-    unused := pg_sluice.tell('post', report) || pg_sluice.set_state(state[:8] || (state[9] - 1 - octet_length(report::text) / 2048) || state[10:]);
-    RETURN 'SELECT';
   END IF;
   RETURN pg_sluice.await(state, report) ->> 'SQL';
 END $$;
@@ -289,24 +283,6 @@ DECLARE
 BEGIN
   EXECUTE sluice.call(statement, want, steady, arguments, settings) INTO answer;
   RETURN answer;
-END $$;
-
--- These stand in for a function that must run on its key's shard. The sample has its result's type.
-CREATE FUNCTION sluice.call_volatile(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM sluice.await_turn();
-  EXECUTE sluice.call(statement, 'value', false, arguments, settings) INTO answer;
-END $$;
-
-CREATE FUNCTION sluice.call_stable(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  PERFORM sluice.await_turn();
-  EXECUTE sluice.call(statement, 'value', true, arguments, settings) INTO answer;
-END $$;
-
-CREATE FUNCTION sluice.call_void(statement text, arguments json, settings text[]) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM sluice.await_turn(), sluice.call(statement, 'count', false, arguments, settings);
 END $$;
 
 CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

@@ -124,12 +124,9 @@ func (a *Answer) misuse(count int64) error {
 	return e
 }
 
-// OneRow is the answer for a statement that has counted one, and returns nothing.
-const OneRow = "SELECT"
-
 func countOnly(count int64) string {
 	if count == 1 {
-		return OneRow
+		return "SELECT"
 	}
 	return fmt.Sprintf("SELECT FROM pg_catalog.generate_series(1, %d)", count)
 }

@@ -1,6 +1,5 @@
 // Package calls decides what a gateway does about the calls of a statement's stored code: whose call comes next (order.go),
-// what an exception handler has undone (marks.go), and what the code is told (answer.go).
-// For bulk work it keeps answers (memo.go) and merges inserts (posts.go). It does no I/O of its own.
+// what an exception handler has undone (marks.go), and what the code is told (answer.go). It does no I/O of its own.
 package calls
 
 import (

@@ -24,8 +24,8 @@ import (
 const MaxCallDepth = 32
 
 // serve runs a statement that part i has called for, as a client's would be, and returns the answer.
-func (c *calling) serve(i int, call *shardwire.Call) (answer string, err error) {
-	r := c.run
+func (c *calling) serve(i int) (answer string, err error) {
+	r, call := c.run, &c.stops[i].Call
 	if r.env.depth == MaxCallDepth {
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
@@ -37,11 +37,8 @@ func (c *calling) serve(i int, call *shardwire.Call) (answer string, err error) 
 	if err == nil {
 		env.caller.Triggers, env.caller.Foreign = call.Triggers, env.caller.Foreign || call.Triggers > 0 && c.asksDepth(call.SQL, q)
 		env.deferring = r.session.deferring
-		answer, err = c.recallOrRun(env, call, s, q)
+		answer, err = c.runCalled(env, call, s, q)
 		r.session.deferring = env.deferring
-	}
-	if err == nil && c.mayPost(q) {
-		c.posts.Allow(call.Site)
 	}
 	if errors.Is(err, txn.ErrStaleSchema) {
 		return "", txn.RestartOutdated()

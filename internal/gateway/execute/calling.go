@@ -63,10 +63,6 @@ type calling struct {
 	stops []*shardwire.Callback
 	marks []calls.Marks
 	notes midwayNotes
-	// resumed counts the times that parts have gone on.
-	resumed int
-	memo    calls.Memo
-	posts   calls.Posts
 }
 
 // serveCalls runs such a batch. A failure comes from the answers, after the notices before it.
@@ -119,9 +115,6 @@ func (c *calling) runParts() error {
 			return err
 		}
 	}
-	if _, err := c.runPosts(0); err != nil {
-		return err
-	}
 	return c.unshelveNotes()
 }
 
@@ -133,17 +126,13 @@ func (c *calling) advance(i int, passes int64) error {
 	reply := shardwire.Reply{Passes: passes, Standing: c.marks[i].Standing()}
 	if c.stops[i].Cue == "" {
 		var err error
-		if reply.SQL, err = c.answer(i); err == nil {
+		if reply.SQL, err = c.serve(i); err == nil {
 			reply.Standing = c.marks[i].Succeed()
 		} else if reply.Error, err = c.marks[i].Fail(err); err != nil {
 			return err
 		}
 		c.notes.undone = c.notes.undone || reply.Error != nil
 	}
-	if c.resumed++; c.resumed == bulkResumptions {
-		c.assumeAllUses()
-	}
-	reply.Posting = c.posts.Posting()
 	rest := c.batch
 	rest.Statements, rest.Later = []txn.Statement{resumption(c.parts[i], &reply)}, nil
 	if err := c.exchange(rest, i); err != nil || !c.stops[i].Ended && c.stops[i].Cue == "" {
@@ -194,7 +183,9 @@ func (c *calling) readPart(run answers, n, i int) error {
 			return sqlerr.New(sqlerr.CodeInternal, "a shard's callback is malformed")
 		}
 		if stop != nil {
-			c.receiveCalls(i)
+			for n, oid := range c.stops[i].Types {
+				c.stops[i].Types[n] = c.run.env.Catalog.TypeFrom(c.parts[i].Shard, oid)
+			}
 		}
 		if c.stops[i].Noted && !slices.Contains(c.notes.noted, c.parts[i].Shard) {
 			c.notes.noted = append(c.notes.noted, c.parts[i].Shard)

@@ -288,14 +288,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 		return false, err
 	}
 	r.planning = r.planningOf(s, query)
-	if query.FarPlan() == nil {
-		if added, err = r.addQuery(j, s.Plan, query, first); err == nil || j.changed || !query.GoesFar(err) {
-			return added, err
-		}
-	}
-	*j = job{statement: new(*s), from: j.from}
-	j.statement.Plan = query.FarPlan()
-	return r.add(j, first)
+	return r.addQuery(j, s.Plan, query, first)
 }
 
 // bind reads a statement's parameters into r.params. It returns false if it

@@ -80,8 +80,6 @@ type source struct {
 	casts casts
 	// spreads says that the statement is being planned for several shards.
 	spreads bool
-	// callsFar says that it hands the functions that stay with a key to the gateway.
-	callsFar bool
 	// numbersFirst and restricted are the Caller's.
 	numbersFirst, restricted bool
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
-	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -41,7 +40,7 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 	q := &Query{
 		Describe: sql, Command: command, Effect: shardwire.RunsCode, Access: a.tablesAccess(), Reached: a.reached(nil), Locks: shardwire.AllTables,
 		Stores: r.Stores || r.WritesRows(r.footprint), Notifies: r.Notifies, AsksTime: true, AsksSession: true, textUse: textUse(r.Effects),
-		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(), AwaitsCalls: r.AwaitsCalls,
+		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(),
 	}
 	q.Access.Keys.All = true
 	q.Whole = &physical.Step{SQL: sql, Verbatim: true, Conduct: physical.Conduct{Effect: q.Effect}}
@@ -63,32 +62,6 @@ func (p *Plan) Calls() bool {
 
 func (a *analysis) calledTables() shardwire.Tables {
 	return a.catalog.Tables(a.reach.footprint, catalog.CallReads|catalog.CallWrites)
-}
-
-// PostsCalls reports whether a statement's code need not wait for the inserts that it calls for, as long as it keeps away from their tables.
-func (p *Plan) PostsCalls() bool {
-	switch s := p.Statement.(type) {
-	case *Query:
-		return !s.AwaitsCalls && (s.Command != "SELECT" || !s.Access.Draws())
-	case *CopyIn:
-		return !s.AwaitsCalls
-	}
-	return false
-}
-
-func (a *analysis) appends() bool {
-	insert, r := a.node.GetInsertStmt(), &a.reach
-	if len(valuesOf(insert)) != 1 || insert.WithClause != nil || insert.OnConflictClause != nil || insert.ReturningList != nil {
-		return false
-	}
-	table := a.bound.Root.Target.Relation
-	if table == nil || table.Kind == catalog.View || table.Through != nil || table.RowSecurity || table.RunsCode {
-		return false
-	}
-	refersToItself := a.catalog.Tables(r.footprint, catalog.Refers).Meets(a.catalog.Roots(table.OID)) ||
-		slices.ContainsFunc(table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.Parent == table.OID })
-	doesMore := r.Code || a.traits(a.node).effects.Stores || r.Recalls || r.Resets || r.Holds || r.Traces || r.Unbounded
-	return !refersToItself && !doesMore && !tree.Any(a.node, func(n *pg.Node) bool { return n.GetSubLink() != nil || tree.IsStar(n) })
 }
 
 // leavesChecks reports whether the gateway may have anything to check when the statement ends, or before the commit.
@@ -116,20 +89,6 @@ func (a *analysis) seenAsAtStart() shardwire.Tables {
 	}
 	return tables
 }
-
-func (a *analysis) repeats() bool {
-	r := &a.reach
-	readsUnversioned := slices.ContainsFunc(a.bound.Tables, func(t *scope.Source) bool {
-		return t.Relation == nil || t.Relation.Kind == catalog.Sequence || t.Relation == catalog.Sizes
-	})
-	if a.effect != shardwire.Reads || r.Code || r.Recalls || readsUnversioned || slices.ContainsFunc(a.extra, changesWithinStatement) {
-		return false
-	}
-	t := a.traits(a.node)
-	return t.silent() && !t.volatile && !r.Varies && !tree.Any(a.node, func(n *pg.Node) bool { return n.GetRangeTableSample() != nil })
-}
-
-func changesWithinStatement(arg physical.Arg) bool { return arg.Source == physical.FromView }
 
 // Fetching says when PostgreSQL runs those of a query's volatile functions that use tables or notify.
 type Fetching byte

@@ -119,7 +119,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r, in.Freezes)
 	in.Access.Waits |= shardwire.If(in.SetsConstraints, shardwire.Settles)
 	in.Access.Care |= shardwire.If(in.keepsKeys(), shardwire.Sifted)
-	in.ChangesGlobalKeys, in.Calls, in.AwaitsCalls = a.leavesChecks(), a.reach.Calls, a.reach.AwaitsCalls
+	in.ChangesGlobalKeys, in.Calls = a.leavesChecks(), a.reach.Calls
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil {

@@ -84,9 +84,6 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 			return nil, err
 		}
 	}
-	if a.rewritten = a.rewritten || s.callsFar; s.callsFar && !a.canCallFar() {
-		return nil, errKeyedCall
-	}
 	t := a.traits(node)
 	if t.writes || node.GetCallStmt() != nil {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
@@ -136,7 +133,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	q.ChangesGlobalKeys, q.Calls, q.CallsSteadily = a.leavesChecks(), a.reach.Calls, a.reach.CallsSteadily
-	q.Called, q.keyed = a.calledTables(), a.reach.Code && a.traits(node).keyed != nil
+	q.Called = a.calledTables()
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
@@ -176,11 +173,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	} else if a.writesForEachRow() {
 		q.Locking = a.writingRows(route)
 	}
-	q.Fetching, q.Repeats, q.Appends, q.AwaitsCalls = a.fetching(), a.repeats(), a.appends(), a.reach.AwaitsCalls
+	q.Fetching = a.fetching()
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
-	if a.setsConstraintsMidway() || s.callsFar {
+	if a.setsConstraintsMidway() {
 		q.Split = nil
 	}
 	q.SetsConstraints = a.reach.SetsConstraints
@@ -311,14 +308,9 @@ func (a *analysis) print(node *pg.Node) (*physical.Step, error) {
 }
 
 // step is print for a tree whose views have been dealt with.
-func (a *analysis) step(node *pg.Node) (_ *physical.Step, err error) {
+func (a *analysis) step(node *pg.Node) (*physical.Step, error) {
 	if err := a.checkTemporaryTypes(node); err != nil {
 		return nil, err
-	}
-	if a.callsFar {
-		if node, err = a.withFarCalls(node); err != nil {
-			return nil, err
-		}
 	}
 	sql, err := tree.Print(node)
 	if err != nil {

@@ -64,9 +64,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 	}
 	caller.ParamTypes = slices.Clone(caller.ParamTypes)
 	program, err := q.spread.source.program(ctx, d, caller)
-	if err != nil && len(known) == 0 { // or else some steps may have run
-		return nil, q.tryFar(err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	kept := append([]keptProgram{{caller, program}}, known[:min(len(known), maxPrograms-1)]...)
@@ -386,9 +384,6 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		return nil, err
 	}
 	b.exempt(step, bound, f.byLocks)
-	if slices.ContainsFunc(b.steps, func(earlier *physical.Step) bool { return earlier.Changes.Meets(step.Sees) }) {
-		return nil, ErrSeesOwnWrites
-	}
 	step.Rescans = b.rescanned(bound)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {

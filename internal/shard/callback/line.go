@@ -53,8 +53,6 @@ type Line struct {
 	// ticket is set while the backend waits for an order, and posted from then until its next message.
 	ticket, posted string
 	xid            uint64
-	// posts are for the next Callback.
-	posts []shardwire.Call
 
 	// pending are the orders that the exchange has yet to give, and out the replies that Next has yet to.
 	pending []func()

@@ -37,11 +37,8 @@ type report struct {
 	}
 }
 
-// stop returns the Callback for a report, with the calls that were posted before it.
-func (l *Line) stop(r *report) *shardwire.Callback {
-	posts := l.posts
-	l.posts = nil
-	return &shardwire.Callback{Posts: posts, Standing: r.State[1], Entered: r.State[2], Written: r.State[6] != 0, Noted: r.Noted}
+func (r *report) callback() *shardwire.Callback {
+	return &shardwire.Callback{Standing: r.State[1], Entered: r.State[2], Written: r.State[6] != 0, Noted: r.Noted}
 }
 
 // call unpacks a report's arguments. It reports false if code has made them up.
@@ -117,7 +114,7 @@ func (l *Line) proceed() {
 func (l *Line) pass(m pgwire.Message) pgwire.Message {
 	switch kind := m.Type(); {
 	case kind == 'E':
-		l.stack, l.pending, l.tag, l.posts = nil, nil, nil, nil
+		l.stack, l.pending, l.tag = nil, nil, nil
 		return withoutMachinery(m)
 	case kind == 'Z':
 		l.desk.Withdraw(l.posted)
@@ -142,9 +139,6 @@ func (l *Line) hear(m pgwire.Message) error {
 	if err := json.Unmarshal([]byte(sqlerr.Decode(m.Body()).Message), &r); err != nil && r.Ticket == "" {
 		return l.abandon(err)
 	} else if err != nil { // code has called with arguments of its own making
-		if r.Kind == "post" {
-			return l.abandon(err)
-		}
 		r.Kind = "garbled"
 	}
 	l.desk.Withdraw(l.posted)
@@ -154,8 +148,6 @@ func (l *Line) hear(m pgwire.Message) error {
 	case r.Kind == "end":
 		l.ended(&r)
 	case r.Kind == "ready" && running && l.top().hosted, r.Kind == "release":
-	case r.Kind == "post":
-		return l.keepPost(&r)
 	case r.Kind == "save":
 		l.out = pgwire.AppendTag(l.out, "SAVEPOINT")
 	case r.Kind == "caught" && r.Body.Height < len(l.stack):
@@ -175,7 +167,7 @@ func (l *Line) hear(m pgwire.Message) error {
 // ended ignores a report that the statement's own code has made.
 func (l *Line) ended(r *report) {
 	if l.ticket = ""; l.tag != nil {
-		end := l.stop(r)
+		end := r.callback()
 		end.Ended = true
 		l.out, l.tag, l.skipping = append(end.Append(l.out), l.tag...), nil, true
 	}
@@ -185,7 +177,7 @@ func (l *Line) caught(r *report) {
 	e := r.Body.Error
 	e.Severity, e.SeverityUnlocalized, e.Where = "ERROR", "ERROR", usersContext(e.Where)
 	l.stack, l.fallen, l.pending = l.stack[:r.Body.Height], l.stack[r.Body.Height].savepoint, nil
-	l.out, l.posts = sqlerr.Append(l.out, e), nil
+	l.out = sqlerr.Append(l.out, e)
 }
 
 func (l *Line) stepped(r *report) error {
@@ -196,7 +188,7 @@ func (l *Line) stepped(r *report) error {
 		return l.abandon(err)
 	}
 	if s.mayCall {
-		end := l.stop(r)
+		end := r.callback()
 		end.Ended = true
 		out = end.Append(out)
 	}
@@ -212,18 +204,9 @@ func (l *Line) called(r *report) {
 		l.refuse()
 		return
 	}
-	c := l.stop(r)
+	c := r.callback()
 	c.Cue, c.Batch, c.Call = r.Body.Cue, r.Body.Batch, call
 	l.out = pgwire.AppendTag(c.Append(l.out), "CALL")
-}
-
-// keepPost takes a call for which the backend does not wait.
-func (l *Line) keepPost(r *report) error {
-	call, ok := r.call()
-	if l.ticket, l.posts = "", append(l.posts, call); !ok {
-		return l.abandon(errOutOfStep)
-	}
-	return nil
 }
 
 func (l *Line) refuse() {

@@ -134,18 +134,4 @@ DO $$ BEGIN FOR i IN REVERSE 6..1 LOOP DELETE FROM log WHERE k = i; END LOOP; EN
 INSERT INTO plain VALUES (8)
 COMMIT
 SELECT what FROM fired ORDER BY id
-
--- A function that stays with its key is called for the keys of other shards.
-CREATE FUNCTION code_of(key int, suffix int = 0) RETURNS text LANGUAGE sql STABLE AS 'SELECT code || k + suffix FROM t WHERE k = key'
-CREATE FUNCTION reset(key bigint) RETURNS void LANGUAGE plpgsql AS 'BEGIN UPDATE t SET v = 0 WHERE k = key; END'
-SELECT g, code_of(g), code_of(suffix => '2', key => g + 1) FROM generate_series(0, 5) g
-SELECT code_of(1), code_of(2), code_of(length(code_of($1))), code_of(NULL) with 13
-SELECT code_of(k % 3), count(*) FROM t WHERE code_of(k % 2) IS NULL GROUP BY code_of(k % 3) ORDER BY code_of
-SELECT reset(k + 1) FROM t WHERE k < 6
-SELECT sum(raise_one(g % 4)) FROM generate_series(1, 9) g
-BEGIN ISOLATION LEVEL READ COMMITTED
-INSERT INTO log SELECT k, code_of(k + 1) FROM t WHERE k < 4 RETURNING *
-UPDATE log SET note = code_of(k + 2) || raise_one(k + 20) WHERE k = 1 RETURNING *
-COMMIT
-SELECT k, v FROM t
 DROP SCHEMA calling_answers CASCADE

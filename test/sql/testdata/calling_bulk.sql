@@ -1,4 +1,4 @@
--- Code that calls for many rows: its inserts are merged, and its answers are remembered.
+-- Code that calls for many rows.
 CREATE TYPE mood AS ENUM ('sad', 'glad')
 CREATE TABLE t (k int PRIMARY KEY, v int, m mood DEFAULT 'sad')
 CREATE TABLE audit (id bigserial PRIMARY KEY, op text, k int, m mood, doc jsonb, CONSTRAINT wanted CHECK (doc ->> 'v' <> '-50'))

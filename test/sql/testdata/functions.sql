@@ -20,7 +20,7 @@ SELECT holder, spend('all', holder, 1) FROM purse
 SELECT holder, coins_of(holder), (SELECT sum(coins) FROM purse_line l WHERE l.holder = p.holder) FROM purse p
 undone: SELECT hand_over('ann', 'bob')
 undone: SELECT two_purses('x', 'y')
-error: SELECT rename_purse('di', 'y')
+undone: SELECT rename_purse('di', 'y')
 CREATE SEQUENCE tickets
 CREATE FUNCTION ticket() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('tickets') $$
 CREATE FUNCTION blank_line(who text) RETURNS void LANGUAGE sql AS 'INSERT INTO purse_line (holder) VALUES (who)'
@@ -111,4 +111,4 @@ INSERT INTO named SELECT generate_series(1, 9)
 CREATE FUNCTION by_name(a short_name) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v named.k%TYPE := a; w short_name := v; BEGIN RETURN (SELECT count(*) FROM named WHERE k = w); END $$
 SELECT by_name('3')
 SELECT by_name($1) with 4
-SELECT by_argument(k) FROM rounded
+refused: SELECT by_argument(k) FROM rounded

@@ -128,9 +128,9 @@ undone: DO $$BEGIN PERFORM FROM venue FOR UPDATE; END$$
 CREATE FUNCTION share(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM venue WHERE id = $1 FOR SHARE'
 SELECT share(1)
 CREATE FUNCTION force(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO event VALUES (key, 7); END'
-error: SELECT force(2)
+undone: SELECT force(2)
 CREATE FUNCTION renumber(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN UPDATE event SET id = 7 WHERE k = key; END'
-error: SELECT renumber(2)
+undone: SELECT renumber(2)
 CREATE FUNCTION book(key int) RETURNS void LANGUAGE plpgsql AS
  'BEGIN INSERT INTO event VALUES (key, DEFAULT); INSERT INTO event OVERRIDING SYSTEM VALUE VALUES (key, 70); INSERT INTO event SELECT key; END'
 SELECT book(2)
