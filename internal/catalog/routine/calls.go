@@ -108,15 +108,17 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 	var text string
 	switch arguments := s.arguments(cmp.Or(how.Paced[i], s.want), bound, how); {
 	case s.kind == statementSite && !s.dynamic && !bound.isCall:
-		text = fmt.Sprintf("DECLARE sluice_count pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; "+
-			"GET DIAGNOSTICS sluice_count = ROW_COUNT; found := pg_catalog.int84gt(sluice_count, 0); END", arguments, s.into)
+		// An empty loop sets FOUND without its name, which a variable may have taken.
+		text = fmt.Sprintf("DECLARE %s pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; GET DIAGNOSTICS %[1]s = ROW_COUNT; "+
+			"FOR sluice_once IN 1 .. pg_catalog.int4(pg_catalog.int84gt(%[1]s, 0)) LOOP END LOOP; END", l.code.unusedName("count"), arguments, s.into)
 	case s.kind == statementSite, s.kind == querySite:
 		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", arguments, s.into)
 	case s.kind == conditionSite:
 		text = bound.standIn("sluice.call_for_truth(" + arguments + ")")
 	case s.kind == valueSite, s.kind == defaultSite:
-		text = fmt.Sprintf("sluice_row%d.value", i)
-		declaration := fmt.Sprintf(" sluice_row%d record := %s; ", i, bound.standIn("sluice.call_for_row("+arguments+")"))
+		row := l.code.unusedName(fmt.Sprint("row", i))
+		text = row + ".value"
+		declaration := fmt.Sprintf(" %s record := %s; ", row, bound.standIn("sluice.call_for_row("+arguments+")"))
 		if s.kind == valueSite {
 			declaration = " DECLARE" + declaration + "BEGIN "
 			edits = append(edits, edit{s.around.end, s.around.end, "; END"})
@@ -129,6 +131,15 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 	}
 	lost := strings.Count(l.code.body[s.span.start:s.span.end], "\n") - strings.Count(text, "\n")
 	return append(edits, edit{s.span.start, s.span.end, " " + text + " " + strings.Repeat("\n", max(0, lost))})
+}
+
+// unusedName returns a name for a variable that hides none of the code's own.
+func (c *Code) unusedName(purpose string) string {
+	name, body := "sluice_"+purpose, strings.ToLower(c.body)
+	for n := 0; strings.Contains(body, name); n++ {
+		name = fmt.Sprintf("sluice_%d_%s", n, purpose)
+	}
+	return name
 }
 
 // standIn returns an expression that sets ROW_COUNT just if the site's own would.

@@ -4,6 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // A cursor that is declared with its query has no place for a call. So a body's
@@ -13,6 +18,8 @@ import (
 type boundCursor struct {
 	scroll, query string
 	names, types  []string
+	// scope counts the names that its query can see.
+	scope int
 	// edits replace it and its uses. Kept says that they would change its meaning.
 	edits []edit
 	kept  bool
@@ -20,11 +27,11 @@ type boundCursor struct {
 
 // declareCursor takes the words of a declaration, and that of its keyword.
 func (r siteReader) declareCursor(first, keyword, end int) {
-	c := &boundCursor{scroll: oneLine(r.text(first+1, keyword))}
+	c := &boundCursor{scroll: oneLine(r.text(first+1, keyword)), scope: len(r.names) + 1}
 	i := keyword + 1
 	for r.is(i, "(", ",") {
 		next := r.find(i+1, ",", ")")
-		c.names, c.types, i = append(c.names, r.text(i+1, i+2)), append(c.types, oneLine(r.text(i+2, next))), next
+		c.names, c.types, i = append(c.names, r.at(i+1).Text), append(c.types, oneLine(r.text(i+2, next))), next
 	}
 	if r.is(i, ")") {
 		i++
@@ -52,23 +59,81 @@ func (r siteReader) useCursor(i, end int, statement span, loopVariable string) {
 		return
 	}
 	var values, arguments string
+	query := c.query
+	if c.scope <= len(r.names) { // a later variable may hide one that the query means
+		hiding := slices.DeleteFunc(slices.Concat(r.names[c.scope:], []string{strings.ToLower(loopVariable)}), func(name string) bool {
+			return name == "" || !slices.Contains(r.names[:c.scope], name)
+		})
+		c.kept = c.kept || c.readsAnyOf(hiding)
+	}
 	for n, last := 0, i+1; last < end-1 && n < len(c.names); n++ {
 		first, position := last+1, n
 		if last = r.find(first, ",", ")"); r.is(first+1, ":=", "=>") {
-			position, first = slices.IndexFunc(c.names, func(name string) bool { return strings.EqualFold(name, r.text(first, first+1)) }), first+2
+			position, first = slices.Index(c.names, r.at(first).Text), first+2
 		}
 		if c.kept = c.kept || position < 0; position >= 0 {
-			values += fmt.Sprintf("sluice_argument%d %s := %s; ", n, c.types[position], oneLine(r.text(first, last)))
-			arguments += fmt.Sprintf("%s %s := sluice_argument%d; ", c.names[position], c.types[position], n)
+			name, private := c.names[position], r.unusedName(fmt.Sprint("argument", n))
+			values += fmt.Sprintf("%s %s := %s; ", private, c.types[position], oneLine(r.text(first, last)))
+			if r.mentions(end, statement.end, name) { // the loop's body must not see the parameter
+				query, c.kept = renamed(query, name, private), c.kept || r.ColumnsWin
+			} else {
+				arguments += fmt.Sprintf("%s %s := %s; ", sqltext.Quote(name), c.types[position], private)
+			}
 		}
 	}
-	opening := r.text(i, i+1) + " " + c.scroll + " FOR " + c.query
+	opening := r.text(i, i+1) + " " + c.scroll + " FOR " + query
 	if loopVariable != "" {
-		opening, arguments = c.query, arguments+loopVariable+" record; "
+		opening, arguments = query, arguments+loopVariable+" record; "
 	}
 	at := r.spanOf(i, end)
 	c.edits = append(c.edits, edit{statement.start, statement.start, " DECLARE " + values + arguments + "BEGIN "},
 		edit{at.start, at.end, opening + " "}, edit{statement.end, statement.end, "; END"})
+}
+
+// readsAnyOf reports whether the query has one of these names, other than for a parameter or a field.
+func (c *boundCursor) readsAnyOf(names []string) (reads bool) {
+	if query := Statement(c.query); query != nil {
+		tree.Each(query, func(ref *pg.ColumnRef) {
+			name := ref.Fields[0].GetString_().GetSval()
+			reads = reads || slices.Contains(names, name) && !slices.Contains(c.names, name)
+		})
+	}
+	return reads
+}
+
+// mentions reports whether the text from word i up to a position may use a name, also through a cursor.
+func (r siteReader) mentions(i, until int, name string) bool {
+	for ; i < len(r.words) && r.words[i].Start < until; i++ {
+		w := r.words[i]
+		if c := r.cursors[w.Text]; w.Name && !r.is(i-1, ".") && (w.Text == name || c != nil && c.readsAnyOf([]string{name})) {
+			return true
+		}
+	}
+	return false
+}
+
+// renamed returns a query in which a variable has another name. Its columns keep theirs.
+func renamed(sql, from, to string) string {
+	query := Statement(sql)
+	if query == nil {
+		return sql
+	}
+	isLabel := map[*pg.Node]bool{}
+	tree.Each(query, func(q *pg.SelectStmt) {
+		if slices.ContainsFunc(q.TargetList, func(t *pg.Node) bool { return tree.ColumnName(t.GetResTarget()) == from }) || tree.IsSetOperation(q) {
+			for _, item := range slices.Concat(q.SortClause, q.GroupClause, q.DistinctClause) {
+				isLabel[item], isLabel[item.GetSortBy().GetNode()] = true, true
+			}
+		}
+	})
+	b, isTable := newBinder(&Site{sql: sql, names: []string{from}}, query), slices.Contains(SQL(sql).Rows, from)
+	for _, n := range b.candidates {
+		if ref := n.GetColumnRef(); ref != nil && !isLabel[n] && (len(ref.Fields) == 1 || !isTable) {
+			w := b.words[slices.IndexFunc(b.words, func(w Word) bool { return w.Start == int(ref.Location) })]
+			b.edits = append(append(b.edits, edit{w.Start, w.End, to}), b.labels[n]...)
+		}
+	}
+	return applied(sql, b.edits)
 }
 
 // unbound returns the edits that do away with the cursors.

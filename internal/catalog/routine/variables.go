@@ -117,8 +117,9 @@ type binder struct {
 	words []Word
 	// candidates are the parameters, and the names that begin with one in scope.
 	candidates []*pg.Node
-	// listed are the items of lists in which row.* stands for its fields, and unnamed those that give a column its name.
-	listed, unnamed map[*pg.Node]bool
+	// listed are the items of lists in which row.* stands for its fields.
+	listed map[*pg.Node]bool
+	labels labels
 	// asJSON has the call around each sole argument of a function that makes JSON of a row.
 	asJSON map[*pg.Node]*pg.Node
 	// inResults has all that lies in a select list or RETURNING.
@@ -129,8 +130,9 @@ type binder struct {
 }
 
 func newBinder(s *Site, statement *pg.Node) *binder {
-	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, unnamed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
+	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
 	b.words, _ = Words(s.sql)
+	b.labels = labelsOf(statement, b.words)
 	walk(statement.ProtoReflect(), func(m proto.Message) {
 		n, ok := m.(*pg.Node)
 		if !ok {
@@ -146,7 +148,7 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 			b.asJSON[args[0]] = n
 		}
 		if t := n.GetResTarget(); t != nil && t.Name == "" {
-			b.listed[t.Val], b.unnamed[t.Val] = true, true
+			b.listed[t.Val] = true
 		}
 	})
 	return b
@@ -190,7 +192,7 @@ func (b *binder) replace(n *pg.Node) {
 	if call := b.asJSON[n]; call != nil && fields != nil && first == last && b.words[first-2].Name {
 		// No other shard could read an anonymous record, so the code converts it itself.
 		variable, start, end = "pg_catalog."+tree.Builtin(call)+"("+variable+")", int(call.GetFuncCall().Location), b.words[first+2*len(fields)-1].End
-		n, fields = call, call.GetFuncCall().Funcname
+		n = call
 	}
 	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
 		return
@@ -200,11 +202,8 @@ func (b *binder) replace(n *pg.Node) {
 		b.shown = add(b.shown, variable)
 	}
 	text := "$" + strconv.Itoa(slices.Index(b.variables, variable)+1)
-	switch {
-	case tree.IsStar(n) && b.listed[n]:
+	if tree.IsStar(n) && b.listed[n] {
 		text = allFields(text)
-	case b.unnamed[n] && fields != nil:
-		text += " AS " + sqltext.Quote(nameOf(fields).Name)
 	}
-	b.edits = append(b.edits, edit{start, end, " " + text + " "})
+	b.edits = append(append(b.edits, edit{start, end, " " + text + " "}), b.labels[n]...)
 }

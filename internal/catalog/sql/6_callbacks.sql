@@ -323,7 +323,7 @@ DECLARE
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  RETURN split_part(stack, chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
+  RETURN split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
 END $$;
 
 CREATE FUNCTION pg_sluice.event(operation text, target oid, place tid) RETURNS text LANGUAGE sql STABLE RETURN concat(';', left(operation, 1), target, place);

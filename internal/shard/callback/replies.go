@@ -11,7 +11,11 @@ import (
 )
 
 // reporter starts the context of a report. No role can make a function in that schema, or give a notice its context.
-const reporter = "PL/pgSQL function pg_sluice.tell("
+// A backend spells the name once, and in quotes if its first caller had quote_all_identifiers.
+const (
+	reporter       = machinery + "tell("
+	quotedReporter = quotedMachinery + `"tell"(`
+)
 
 // report is a notice of pg_sluice.tell.
 type report struct {
@@ -57,7 +61,7 @@ func (r *report) call() (shardwire.Call, bool) {
 
 // IsReport reports whether a backend's message is for its Line.
 func IsReport(m pgwire.Message) bool {
-	return m.Type() == 'N' && bytes.Contains(m, []byte("\x00W"+reporter))
+	return m.Type() == 'N' && (bytes.Contains(m, []byte("\x00W"+reporter)) || bytes.Contains(m, []byte("\x00W"+quotedReporter)))
 }
 
 // Refuse fails the call of a statement that may make none.
@@ -213,11 +217,14 @@ func (l *Line) refuse() {
 	l.post(order{Kind: "fail", Reply: shardwire.Reply{Error: errRefused}})
 }
 
-const machinery = "PL/pgSQL function pg_sluice."
+const (
+	machinery       = "PL/pgSQL function pg_sluice."
+	quotedMachinery = `PL/pgSQL function "pg_sluice".`
+)
 
 // withoutMachinery takes the lines of the functions that run steps out of an error or notice.
 func withoutMachinery(m pgwire.Message) pgwire.Message {
-	if !bytes.Contains(m, []byte(machinery)) {
+	if !bytes.Contains(m, []byte(machinery)) && !bytes.Contains(m, []byte(quotedMachinery)) {
 		return m
 	}
 	e := sqlerr.Decode(m.Body())
@@ -230,5 +237,6 @@ func withoutMachinery(m pgwire.Message) pgwire.Message {
 // usersContext returns the part of a context that lies within the innermost step.
 func usersContext(where string) string {
 	where, _, _ = strings.Cut(where, machinery)
+	where, _, _ = strings.Cut(where, quotedMachinery)
 	return strings.TrimSuffix(where[:max(0, strings.LastIndex(where, `SQL statement "`))], "\n")
 }
