@@ -110,7 +110,7 @@ func (c *Catalog) chooseCalls(f *Function, at home) {
 			grown = c.addCall(f, i) || grown
 		}
 		if grown {
-			f.code = layout.Without(f.callSites(), f.Source[f.BodyLength:])
+			f.code = layout.Without(f.calls, f.Source[f.BodyLength:])
 			f.body = f.code.WithOutputs()
 		}
 	}
@@ -131,7 +131,7 @@ func (c *Catalog) addCall(f *Function, site int) bool {
 		f.calls = map[int]routine.Bound{}
 	}
 	if ok {
-		f.calls[site] = bound
+		f.calls[site] = layout.Sites[site].Assigning(bound, c.outputsOf)
 	}
 	return ok
 }

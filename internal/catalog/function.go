@@ -62,6 +62,8 @@ type Function struct {
 	Types  []uint32
 	// Results has the types of the arguments that are results.
 	Results []uint32
+	// Assigns has their positions, as in Outputs, if it is a procedure.
+	Assigns []int
 	// Clauses names the settings of its SET clauses.
 	Clauses []string
 	// Configures says that it has a SET clause for a setting that is not PostgreSQL's own.

@@ -75,6 +75,7 @@ func (c *Catalog) deriveReach() {
 		for _, f := range c.functions {
 			changed = f.code != nil && f.widen(c.functionUsage(f)) || changed
 		}
+		changed = changed || c.markUnderClauses()
 	}
 }
 

@@ -55,11 +55,11 @@ type Calling struct {
 }
 
 // Without returns the code that is left to the shard when some sites call. What they give is not known to it.
-func (l *Layout) Without(sites []int, further string) *Code {
+func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 	var edits []edit
-	for _, i := range sites {
+	for i, bound := range sites {
 		s := &l.Sites[i]
-		text := "SELECT * " + s.into + " FROM sluice_answer"
+		text := "SELECT * " + s.into + bound.into + " FROM sluice_answer"
 		switch {
 		case s.want == WantValue:
 			text = "sluice_answer"
@@ -111,6 +111,8 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 		// An empty loop sets FOUND without its name, which a variable may have taken.
 		text = fmt.Sprintf("DECLARE %s pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; GET DIAGNOSTICS %[1]s = ROW_COUNT; "+
 			"FOR sluice_once IN 1 .. pg_catalog.int4(pg_catalog.int84gt(%[1]s, 0)) LOOP END LOOP; END", l.code.unusedName("count"), arguments, s.into)
+	case s.kind == statementSite && bound.into != "":
+		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", s.arguments(WantFirst, bound, how), bound.into)
 	case s.kind == statementSite, s.kind == querySite:
 		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", arguments, s.into)
 	case s.kind == conditionSite:

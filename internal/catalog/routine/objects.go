@@ -1,8 +1,10 @@
 package routine
 
 import (
+	"encoding/json"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -43,4 +45,19 @@ func besideOwnID(operand, other *pg.Node) *pg.Node {
 		return toID.Arg
 	}
 	return operand
+}
+
+// TG_RELID means nothing to another shard, so a call takes the table's name in its place.
+// Where the number is wanted, the parameter is marked, and the gateway puts in the id that clients know.
+const (
+	ownTableName = "tg_relid::pg_catalog.regclass::pg_catalog.text"
+	ownTable     = "pg_catalog.json_build_array(tg_table_schema, tg_table_name, tg_relid::pg_catalog.text)"
+	ownTableMark = "/*sluice table*/"
+)
+
+// OwnTable returns a trigger's table and its id on the trigger's shard, if a call's parameter, from 0, stands for TG_RELID.
+func OwnTable(sql string, parameter int, value []byte) (table Name, id string, ok bool) {
+	var parts [3]string
+	ok = strings.Contains(sql, "$"+strconv.Itoa(parameter+1)+ownTableMark) && json.Unmarshal(value, &parts) == nil
+	return Name{parts[0], parts[1]}, parts[2], ok
 }

@@ -22,6 +22,8 @@ type Bound struct {
 	isCall bool
 	// isQuery says that PL/pgSQL could not evaluate it as a simple expression.
 	isQuery bool
+	// into is the clause that assigns the outputs of a CALL.
+	into string
 }
 
 // Meaning is what a statement by itself makes of a name.
@@ -50,6 +52,7 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 		return Bound{}, false
 	}
 	b := newBinder(s, statement)
+	b.inTrigger = slices.Contains(s.names, "tg_table_schema") && slices.Contains(s.names, "tg_argv") && l.code.Variables["tg_relid"] == nil
 	meaning := resolve(statement)
 	if meaning == nil {
 		return Bound{}, false
@@ -71,7 +74,7 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 		sql += "\nLIMIT 1"
 	}
 	isQuery := len(statement.GetSelectStmt().GetFromClause()) > 0 || tree.Any(statement, func(n *pg.Node) bool { return n.GetSubLink() != nil })
-	return Bound{sql, b.variables, b.shown, statement.GetCallStmt() != nil, isQuery}, true
+	return Bound{sql: sql, variables: b.variables, shown: b.shown, isCall: statement.GetCallStmt() != nil, isQuery: isQuery}, true
 }
 
 // picksRowToLock reports whether a query whose first row alone is wanted is likely to lock more if it ran to its end.
@@ -124,6 +127,9 @@ type binder struct {
 	asJSON map[*pg.Node]*pg.Node
 	// inResults has all that lies in a select list or RETURNING.
 	inResults map[*pg.Node]bool
+	// asTable has what is cast to regclass. InTrigger says that TG_RELID is PL/pgSQL's own.
+	asTable   map[*pg.Node]bool
+	inTrigger bool
 
 	variables, shown []string
 	edits            []edit
@@ -132,7 +138,7 @@ type binder struct {
 func newBinder(s *Site, statement *pg.Node) *binder {
 	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
 	b.words, _ = Words(s.sql)
-	b.labels = labelsOf(statement, b.words)
+	b.labels, b.asTable = labelsOf(statement, b.words), map[*pg.Node]bool{}
 	walk(statement.ProtoReflect(), func(m proto.Message) {
 		n, ok := m.(*pg.Node)
 		if !ok {
@@ -146,6 +152,9 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 		}
 		if args := n.GetFuncCall().GetArgs(); len(args) == 1 && slices.Contains([]string{"to_json", "to_jsonb", "row_to_json"}, tree.Builtin(n)) {
 			b.asJSON[args[0]] = n
+		}
+		if cast := n.GetTypeCast(); cast != nil {
+			b.asTable[cast.Arg] = nameOf(cast.TypeName.Names).Name == "regclass"
 		}
 		if t := n.GetResTarget(); t != nil && t.Name == "" {
 			b.listed[t.Val] = true
@@ -197,11 +206,17 @@ func (b *binder) replace(n *pg.Node) {
 	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
 		return
 	}
+	var mark string
+	if b.inTrigger && len(fields) == 1 && n.GetColumnRef() != nil && nameOf(fields).Name == "tg_relid" {
+		if variable = ownTableName; !b.asTable[n] {
+			variable, mark = ownTable, ownTableMark
+		}
+	}
 	b.variables = add(b.variables, variable)
 	if b.inResults[n] {
 		b.shown = add(b.shown, variable)
 	}
-	text := "$" + strconv.Itoa(slices.Index(b.variables, variable)+1)
+	text := "$" + strconv.Itoa(slices.Index(b.variables, variable)+1) + mark
 	if tree.IsStar(n) && b.listed[n] {
 		text = allFields(text)
 	}

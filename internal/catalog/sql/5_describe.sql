@@ -193,6 +193,7 @@ BEGIN
     'Types', ARRAY(SELECT unnest(coalesce(proallargtypes, proargtypes::oid[]))::bigint),
     'Cursors', (SELECT array_agg(n - 1) FROM unnest(coalesce(proallargtypes, proargtypes::oid[])) WITH ORDINALITY AS a (t, n) WHERE t = 'refcursor'::regtype),
     'Results', (SELECT array_agg(t::bigint ORDER BY n) FROM unnest(proallargtypes, proargmodes) WITH ORDINALITY AS a (t, mode, n) WHERE mode IN ('o', 'b', 't')),
+    'Assigns', (SELECT array_agg(n ORDER BY n) FROM unnest(proargmodes) WITH ORDINALITY AS a (mode, n) WHERE mode IN ('o', 'b') AND prokind = 'p'),
     'Clauses', (SELECT array_agg(lower(split_part(setting, '=', 1))) FROM unnest(proconfig) AS c (setting)),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'StringsClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE setting ~* '^standard_conforming_strings=(?!(on|true)$)' LIMIT 1),

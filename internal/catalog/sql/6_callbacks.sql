@@ -88,7 +88,9 @@ END $$;
 CREATE FUNCTION pg_sluice.stepper(role name, statement text, token bytea, form text, settings text[], path text, room bigint) RETURNS json LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  has_rows CONSTANT boolean := form <> 'count';
+  has_rows boolean := form <> 'count';
+  probes CONSTANT boolean := form = 'any';
+  probe refcursor;
   has_binary CONSTANT boolean := form = 'binary';
   describes CONSTANT boolean := form = 'shape';
   usual text[];
@@ -106,6 +108,14 @@ BEGIN
     PERFORM set_config(settings[i], settings[i + 1], true);
   END LOOP;
   path := pg_catalog.set_config('search_path', path, true);
+  IF probes THEN -- a cursor runs nothing until it is read
+    BEGIN
+      OPEN probe FOR EXECUTE statement USING token;
+      CLOSE probe;
+    EXCEPTION WHEN invalid_cursor_definition THEN
+      has_rows := false;
+    END;
+  END IF;
   IF describes THEN
     EXECUTE statement INTO r USING token;
     texts := ARRAY(SELECT pg_catalog.json_object_keys(pg_catalog.row_to_json(r)));

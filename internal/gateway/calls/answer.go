@@ -103,8 +103,8 @@ func (a *Answer) SQL(cat *catalog.Catalog, count int64) (string, error) {
 func (a *Answer) misuse(count int64) error {
 	var e *sqlerr.Error
 	switch {
-	case a.Command == "CALL" && a.HasRows:
-		e = sqlerr.Unsupported("Use a function.", "stored code cannot call a procedure with output arguments on another shard")
+	case a.Command == "CALL" && a.HasRows && a.limit() > 0 && a.kept != 1:
+		e = sqlerr.New(sqlerr.CodeInternal, "a procedure's output arguments are missing")
 	case a.Want == routine.WantNothing && a.HasRows:
 		if e = sqlerr.New("42601", "query has no destination for result data"); a.Command == "SELECT" {
 			e.Hint = "If you want to discard the results of a SELECT, use PERFORM instead."

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -72,6 +73,13 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 		} else {
 			s.ParamTypes[n] = env.Catalog.BaseType(oid)
 		}
+		if table, id, ok := routine.OwnTable(call.SQL, n, values[n]); ok {
+			// A table that the catalog lacks is temporary, and so on shard 0.
+			if r := env.Catalog.Relation(path, table.Schema, table.Name); r != nil {
+				id = strconv.FormatUint(uint64(r.OID), 10)
+			}
+			s.ParamTypes[n], values[n] = pgtype.OIDOID, []byte(id)
+		}
 	}
 	s.Bind = pgwire.AppendFormats(pgwire.AppendValues(pgwire.AppendFormats(nil, nil), values), nil)
 	return s, q, nil
@@ -131,6 +139,11 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 		return "", err
 	}
 	answer := calls.Answer{Want: routine.Want(call.Want), Command: q.Command, HasRows: shape.Row != nil, Columns: shape.Columns}
+	if q.Command == "CALL" {
+		if err := answer.ExpectOutputs(env.Catalog, env.Catalog.Path(call.Role, env.caller.Caller.Get("search_path")), call.SQL); err != nil {
+			return "", err
+		}
+	}
 	if err := env.checkSpelling(&answer); err != nil {
 		return "", err
 	}

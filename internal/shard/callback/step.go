@@ -50,6 +50,8 @@ const (
 	textRows   form = "text"
 	binaryRows form = "binary"
 	shape      form = "shape"
+	// anyRows is textRows if the statement turns out to have any, and else counted.
+	anyRows form = "any"
 )
 
 // outcome is the result of pg_sluice.step.
@@ -82,6 +84,8 @@ func stepsOf(s *shardwire.Statement, in Context) ([]*step, error) {
 		return nil, sqlerr.Unsupported("Send it from the client.", "this statement cannot run across shards in stored code")
 	}
 	switch o.SQL = withConstants(s.SQL, values, s.ParamTypes); {
+	case verb == "CALL":
+		o.Form = anyRows
 	case !hasRows:
 		o.Form = counted
 	case slices.Contains(results, 1):

@@ -102,7 +102,8 @@ func (b *Backend) queueCheck(d *declarations) {
 
 // failed takes the body of an ErrorResponse.
 func (b *Backend) failed(body []byte) {
-	b.loan.misled = b.loan.misled || bytes.Contains(body, []byte("function sluice.check_compiled("))
+	b.loan.misled = b.loan.misled || bytes.Contains(body, []byte("function sluice.check_compiled(")) ||
+		bytes.Contains(body, []byte(`function "sluice"."check_compiled"(`))
 }
 
 // HasOthersCode reports whether another session has run stored code here.

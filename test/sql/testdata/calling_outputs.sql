@@ -1,0 +1,21 @@
+-- CALL assigns a procedure's outputs, on whichever shard that runs.
+CREATE TABLE t (k int PRIMARY KEY, v int)
+sluice: SELECT create_distributed_table('t', 'k')
+INSERT INTO t SELECT g, 100 + g FROM generate_series(1, 12) g
+CREATE PROCEDURE take(x int, INOUT taken int, OUT note text) LANGUAGE plpgsql AS $$ BEGIN UPDATE t SET v = v - 1 WHERE k = x RETURNING taken + v + 0.6, nullif(k, 3) INTO taken, note; END $$
+CREATE PROCEDURE touch(x int) LANGUAGE sql AS 'UPDATE t SET v = v + 7 WHERE k = x'
+CREATE PROCEDURE total(OUT bigint) LANGUAGE plpgsql AS $$ BEGIN $1 := (SELECT sum(v) FROM t); END $$
+CREATE FUNCTION drain(bigint) RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE n int := 0; "Said" text; item t; r record; BEGIN
+  FOR i IN 1..12 LOOP
+    CALL take(i, n, "Said"); RETURN NEXT concat(n, ' ', "Said");
+    item.v := 1; CALL take(note => "Said", x => i, taken => item.v); RETURN NEXT item::text;
+    EXECUTE 'CALL take($1, 1, NULL)' INTO r USING i; RETURN NEXT to_jsonb(r);
+    EXECUTE 'CALL take($1, 1, NULL)' USING i;
+    CALL touch(i);
+    CALL total($1); RETURN NEXT $1;
+  END LOOP; END $$
+ordered: SELECT * FROM drain(0)
+DO $$ DECLARE n int := 0; s text; BEGIN FOR i IN 2..12 LOOP CALL take(i, n, s); END LOOP; UPDATE t SET v = n WHERE k = 1; END $$
+SELECT * FROM t
+refused: DO $$ DECLARE s text; BEGIN FOR i IN 1..2 LOOP CALL take(i, 1, s); END LOOP; END $$
+SELECT * FROM t
