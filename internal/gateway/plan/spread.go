@@ -384,6 +384,9 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		return nil, err
 	}
 	b.exempt(step, bound, f.byLocks)
+	if slices.ContainsFunc(b.steps, func(earlier *physical.Step) bool { return earlier.Changes.Meets(step.Sees) }) {
+		return nil, ErrSeesOwnWrites
+	}
 	step.Rescans = b.rescanned(bound)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
