@@ -105,7 +105,7 @@ const useIDs = `BEGIN; CREATE TABLE public.used AS SELECT generate_series(1, 500
 func TestAClusterPastHalfOfItsIDs(t *testing.T) { livesOn(t, release.Second, pastHalf) }
 
 func TestAClusterWhoseIDsWrapAround(t *testing.T) {
-	c := livesOn(t, release.Last, nearEnd)
+	c := livesOn(t, release.Third, nearEnd)
 	for shard := range 2 {
 		behind(t, c, shard).Want("t|t|t", `CHECKPOINT; SELECT next_xid LIKE '1:%', next_oid < 1000000, next_multixact_id::text::bigint < 1000000 FROM pg_control_checkpoint()`)
 	}
@@ -182,7 +182,7 @@ func TestAClusterThatItsAgeHasStrandedBetweenReleasesOpens(t *testing.T) {
 	stopAndAge(t, c, pastHalf)
 
 	current := c.Program
-	c.Program = release.Build(t, release.Last)
+	c.Program = release.Build(t, release.Third)
 	for _, n := range c.Nodes() {
 		testcluster.Check(t, c.Start(n.Name))
 	}

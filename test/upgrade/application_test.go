@@ -172,7 +172,7 @@ func TestAnIndexThatCannotBeRebuiltConcernsOnlyItsTable(t *testing.T) {
 			"CREATE UNIQUE INDEX once ON codes (k, canon(v)); CREATE INDEX found ON notes ((1 / (canon(v) - 5))); CREATE UNIQUE INDEX gone ON dropped (canon(v))",
 			"INSERT INTO codes SELECT g, v FROM generate_series(1, 20) g, generate_series(1, 2) v", "INSERT INTO notes TABLE codes",
 			"INSERT INTO dropped VALUES (1, 1), (1, 2)", fmt.Sprintf(define, "greatest(v, 5)"))
-		moveToOtherLibraries(t, c, last) // as a mere precaution, such indexes stay as they are
+		moveToOtherLibraries(t, c, third) // as a mere precaution, such indexes stay as they are
 		testcluster.Check(t, c.Down())
 		c.Heal(t)
 

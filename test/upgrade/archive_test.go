@@ -17,7 +17,7 @@ import (
 )
 
 func TestAnArchiveOfAnEarlierReleaseRestoresAndIsContinued(t *testing.T) {
-	for _, release := range []string{second, last} { // the first kept none
+	for _, release := range []string{second, third, fourth} { // the first kept none
 		t.Run(release, func(t *testing.T) { restoresAndIsContinued(t, release) })
 	}
 }

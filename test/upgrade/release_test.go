@@ -7,13 +7,13 @@ import (
 	"github.com/sluicedb/sluice/test/release"
 )
 
-const first, second, last = release.First, release.Second, release.Last
+const first, second, third, fourth = release.First, release.Second, release.Third, release.Fourth
 
 var buildRelease, startRelease = release.Build, release.Start
 
 // fromEach runs a test for each release.
 func fromEach(t *testing.T, test func(t *testing.T, release string)) {
-	for _, release := range []string{first, second, last} {
+	for _, release := range []string{first, second, third, fourth} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

@@ -115,7 +115,7 @@ func TestCodeInEveryPlaceRunsOnlyAsItsOwner(t *testing.T) {
 			w.check(sql, files)
 		}
 
-		moveToOtherLibraries(t, c, last)
+		moveToOtherLibraries(t, c, third)
 		testcluster.Check(t, c.Down())
 		c.Heal(t)
 		testcluster.Eventually(t, "the start has rebuilt an index", func() bool { return w.check("a start with other libraries", files) })

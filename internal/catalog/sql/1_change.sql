@@ -67,9 +67,16 @@ BEGIN
     PERFORM sluice.collect_database();
   END IF;
   PERFORM sluice.admit_owners(), sluice.label_database(), sluice.settle_scaffolds(), sluice.record_collations();
-  PERFORM sluice.inherit_placement(), sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(false), sluice.make_stand_ins(), sluice.make_runners();
-  PERFORM sluice.guard_additive(), sluice.watch_publications(), sluice.make_steppers();
+  PERFORM sluice.inherit_placement(), sluice.guard_additive(), sluice.make_derived(false);
 END $$;
+
+-- Makes the objects of Sluice's own that follow from the users'. DDL and upgrades both end with it.
+CREATE FUNCTION sluice.make_derived(upgrading boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(upgrading), sluice.make_stand_ins();
+  PERFORM sluice.make_runners(), sluice.watch_publications(), sluice.make_steppers();
+END $$;
+REVOKE EXECUTE ON FUNCTION sluice.make_derived FROM PUBLIC;
 
 CREATE FUNCTION sluice.end_change(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

@@ -9,7 +9,6 @@ BEGIN
   UPDATE sluice.release SET described = installed;
   PERFORM sluice.restore_increment(objoid, label) FROM sluice.labels WHERE label LIKE 'interleaved %';
   DELETE FROM pg_seclabel WHERE provider = 'sluice' AND label LIKE 'interleaved %';
-  PERFORM sluice.settle_sequences(), sluice.guard_placement(), sluice.bind_stored(true), sluice.make_stand_ins();
-  PERFORM sluice.admit_owners(), sluice.make_runners(), sluice.watch_publications();
+  PERFORM sluice.admit_owners(), sluice.make_derived(true);
   RETURN sluice.last_values(interleaved, token);
 END $$;

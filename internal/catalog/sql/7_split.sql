@@ -51,13 +51,18 @@ CREATE FUNCTION sluice.hashes_within(hash bigint, first bigint, last bigint) RET
   RETURN ((hash >> 32) - first) & 4294967295 <= last - first;
 
 -- The child runs this on its copy, which ends before that transaction's commit.
-CREATE FUNCTION sluice.become_shard(child integer) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.become_shard(child integer, token bytea) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   parent integer := (SELECT shard FROM sluice.layout);
   guard record;
+  remaking jsonb;
 BEGIN
   UPDATE sluice.layout SET shard = child;
   PERFORM sluice.split_layout(parent, child);
+  FOR remaking IN SELECT jsonb_array_elements(remakings) FROM sluice.first_split WHERE child = 1 LOOP
+    EXECUTE format('SELECT sluice.%I(%s, $1)', remaking ->> 0,
+      array_to_string(ARRAY(SELECT quote_literal(jsonb_array_elements_text(remaking - 0))), ', ')) USING token;
+  END LOOP;
   -- Listeners and the change feed get these from the parent.
   TRUNCATE sluice.notifications, sluice.feed_rows, sluice.feed_log, sluice.feed_layouts, sluice.feed_slots;
   FOR guard IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc LOOP
@@ -147,6 +152,13 @@ BEGIN
   END IF;
   UPDATE sluice.layout SET strays = false;
   PERFORM sluice.allow_for_strays();
+END $$;
+
+CREATE FUNCTION sluice.leave_for_child(remakings jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  DELETE FROM sluice.first_split;
+  INSERT INTO sluice.first_split VALUES (leave_for_child.remakings);
 END $$;
 
 REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.truncate_strays,

@@ -57,6 +57,8 @@ type change struct {
 	postponed bool
 	// filled is the ID of the global key whose entries a concurrent build has made.
 	filled string
+	// remade is what keepDerived has done to stored code.
+	remade []remaking
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }
@@ -184,6 +186,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err != nil {
 		return err
 	}
+	if c.after.Shards != len(c.all()) { // a shard that missed a change would never serve again
+		return sqlerr.New(sqlerr.CodeRestart, "restart transaction: a shard has been split")
+	}
 	if len(onFirst) > 0 {
 		c.messages, c.tag = append(c.messages, own.messages...), own.tag
 	}
@@ -239,10 +244,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.repair(); err != nil {
 		return err
 	}
-	if err := c.keepCues(); err != nil {
-		return err
-	}
-	if err := c.keepCrossings(); err != nil {
+	if err := c.keepDerived(); err != nil {
 		return err
 	}
 	if err := c.keepGlobalKeys(); err != nil {
@@ -319,7 +321,7 @@ func (c *change) learnTypes(types []*catalog.Type, others []reply) error {
 	return c.learn(r)
 }
 
-func asJSON[T []catalog.Name | [][]uint32 | []tableLock | []string | map[string]*string](value T) string {
+func asJSON[T []catalog.Name | [][]uint32 | []tableLock | []string | []remaking | map[string]*string](value T) string {
 	text, _ := json.Marshal(value) // cannot fail for these types
 	return string(text)
 }

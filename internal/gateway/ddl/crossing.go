@@ -12,18 +12,6 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-// keepCrossings follows a statement on all shards. It takes over the foreign keys that now span
-// shards, and gives back those that no longer do. Their rows need no check, since they held before.
-func (c *change) keepCrossings() error {
-	statements := newWatches(c.after)
-	if statements == nil {
-		return nil
-	}
-	if err := c.do(c.all(), statements...); err != nil {
-		return err
-	}
-	return c.describeAgain()
-}
 
 // newWatches returns what gives each foreign key the triggers that it needs.
 func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement) {

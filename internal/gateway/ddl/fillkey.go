@@ -22,15 +22,24 @@ const fillPages = 64
 
 // fillKey does that, if the scaffold is a global key.
 func (c *change) fillKey(table *catalog.Relation, scaffold catalog.Name, name string) error {
-	var key catalog.TableKey
 	var cat *catalog.Catalog
 	err := c.onBehalf(txn.Options{Level: txn.ReadCommitted}, func(own *change) error {
-		err := own.markFilling(table.OID, scaffold.String(), name)
-		key, cat = fillingKey(own.after, table.OID), own.after
+		if err := own.markFilling(table.OID, scaffold.String(), name); err != nil {
+			return err
+		}
+		// Later transactions need the catalog as committed. own.after would tell them that they have the schema's lock.
+		changes, err := own.ask(privileged("lock_schema", own.since()))
+		if err == nil {
+			cat, err = own.before.Apply([]byte(changes.value()), false)
+		}
 		return err
 	})
-	if err != nil || key.GlobalKey == nil {
+	if err != nil {
 		return err
+	}
+	key := fillingKey(cat, table.OID)
+	if key.GlobalKey == nil {
+		return nil
 	}
 	if key.Table.ForcesPolicies {
 		return sqlerr.Unsupported("Leave out CONCURRENTLY.", "a key without the shard key cannot be built concurrently while %s forces row security on its owner", table.Name)

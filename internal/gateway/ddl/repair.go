@@ -20,7 +20,7 @@ func (c *change) repair() error {
 	}
 	var steps, tables []func() error
 	if bodies := newBodies(c.after); bodies != nil {
-		steps = append(steps, func() error { return c.do(c.all(), bodies...) })
+		steps = append(steps, func() error { return c.do(c.all(), asStatements(bodies)...) })
 	}
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned {
@@ -58,15 +58,6 @@ func (c *change) repair() error {
 	return c.describeAgain()
 }
 
-// newBodies returns what gives functions the bodies that use the transaction's time.
-func newBodies(cat *catalog.Catalog) (statements []shardwire.Statement) {
-	for _, f := range cat.UserFunctions() {
-		if body, differs := f.Rebound(); differs {
-			statements = append(statements, privileged("replace_body", f.Signature(), body))
-		}
-	}
-	return statements
-}
 
 // neededRepairs is tableRepairs, less the move of a table without rows. Preparing for that costs each backend all its plans.
 func (c *change) neededRepairs(old, r *catalog.Relation) ([]func() error, error) {

@@ -40,7 +40,7 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 	t.Record()
 
 	old := catalog.New(0, shards, catalog.Contents{})
-	c := &change{Statement: Statement{Txn: t}, before: old, after: old, locked: true}
+	c := &change{Statement: Statement{Txn: t, Options: txn.Options{ID: id}}, runner: r, before: old, after: old, locked: true}
 	queued := s
 	queued.Access.Row = schemaTurn // or a steady run of DDL, which has that turn, would always get the lock first
 	run := func() error { return c.do(first, queued) }
@@ -78,5 +78,15 @@ func (c *change) leaveOneShard(split shardwire.Statement, review Review) error {
 	if err := checkSplit(before, after); err != nil {
 		return err
 	}
-	return review(before, after)
+	if err := review(before, after); err != nil {
+		return err
+	}
+	if err := c.deriveAll(); err != nil {
+		return err
+	}
+	// The child gets all that commits before the split, but not the split itself. So it is told in another transaction what to repeat.
+	return c.aside(txn.Options{Level: txn.ReadCommitted}, func(own *change) error {
+		own.Txn.Record()
+		return own.do(first, privileged("leave_for_child", asJSON(append(c.remade, remaking{"copy_changes", c.uncopied}))))
+	})
 }

@@ -74,25 +74,11 @@ func (c *change) upgrade() error {
 		return err
 	}
 	crashpoint.Reach("upgrade-half-done")
-	changes, err := c.ask(privileged("describe_changes", "0", "any"))
-	if err != nil {
+	if err := c.deriveAll(); err != nil {
 		return err
 	}
-	described, err := wholeCatalog(changes)
-	if err != nil {
-		return err
-	}
-	logUnfit(described)
-	// Earlier releases left a foreign key between a plain and a distributed table pending.
-	if repairs := append(newBodies(described), newWatches(described)...); repairs != nil {
-		if err := c.do(c.all(), repairs...); err != nil {
-			return err
-		}
-		if changes, err = c.ask(privileged("describe_changes", "0", "any")); err != nil {
-			return err
-		}
-	}
-	return c.do(c.others(), privileged("copy_changes", changes.value()))
+	logUnfit(c.after)
+	return c.do(c.others(), c.copies()...)
 }
 
 // disownIndexes leaves to the reaper what earlier releases built or dropped on some shards only.

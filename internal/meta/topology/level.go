@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -73,6 +74,8 @@ func (s *Server) enter(ctx context.Context, addr string) error {
 		_, err := store.Update(ctx, s.store, keyLevel, func(level *Level, revision int64) (bool, error) {
 			if revision == 0 {
 				level.Current = link.Version
+			} else if level.Current < link.OldestVersion {
+				return false, nil
 			}
 			return revision == 0, level.Admit()
 		})
@@ -85,10 +88,35 @@ func (s *Server) enter(ctx context.Context, addr string) error {
 		differs, *version = *version != link.Version, link.Version
 		return differs, nil
 	})
+	if err == nil {
+		err = s.leap(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	return admit()
+}
+
+// leap raises a level that this program cannot work at. It waits until every meta node has been started
+// with this program, so that one which is restarted too early leaves the cluster as it was.
+func (s *Server) leap(ctx context.Context) error {
+	_, err := store.Update(ctx, s.store, keyLevel, func(level *Level, _ int64) (bool, error) {
+		if level.Current >= link.OldestVersion {
+			return false, nil
+		}
+		for _, addr := range s.metas() {
+			record, err := s.store.Get(ctx, keyMeta+addr)
+			if err != nil {
+				return false, err
+			}
+			if version, err := store.Decode[int](record); err != nil || version < link.Version {
+				return false, cmp.Or(err, fmt.Errorf("meta node %s has yet to be started with the new program", addr))
+			}
+		}
+		*level = Level{Current: link.Version}
+		return true, nil
+	})
+	return err
 }
 
 func (s *Server) readLevel(ctx context.Context, _ struct{}) (Level, error) {

@@ -69,3 +69,21 @@ func TestAnOldProgramStartsDuringARaise(t *testing.T) {
 		}
 	}
 }
+
+func TestALevelThatCannotRollRisesOnceAllMetaNodesAreNew(t *testing.T) {
+	ctx, m := t.Context(), &memory{records: map[string]store.Record{}, beforeSwap: func() {}}
+	s := NewServer(testLayout, m, func() []string { return []string{"a:1", "b:1"} }, link.NewMux())
+	m.mirror = s.mirror
+	if _, err := store.Update(ctx, m, keyLevel, func(l *Level, _ int64) (bool, error) {
+		l.Current = link.OldestVersion - 1
+		return true, nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []int{link.OldestVersion - 1, link.Version} {
+		err := s.enter(ctx, s.metas()[i])
+		if level, _ := s.readLevel(ctx, struct{}{}); level.Current != want || (err == nil) != (want == link.Version) || errors.As(err, new(Refusal)) {
+			t.Errorf("meta node %d entered with %v, and left level %d", i, err, level.Current)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (t *term) assume() error {
 	if origin.Stage == "" || origin.Parent != holder {
 		return fmt.Errorf("it is that of shard %d", holder)
 	}
-	_, err := t.db.Exec(t.ctx, "SELECT sluice.become_shard($1)", t.config.Shard)
+	_, err := t.db.Exec(t.ctx, "SELECT sluice.become_shard($1, $2)", t.config.Shard, t.token)
 	crashpoint.Reach("split-assumed")
 	return err
 }

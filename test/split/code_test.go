@@ -1,0 +1,51 @@
+package split_test
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestTheFirstSplitGivesCodeItsCalls(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	const work = "PERFORM FROM halls FOR UPDATE; UPDATE tally SET n = n + 1"
+	s.RunEach("CREATE TABLE halls (id int PRIMARY KEY); SELECT create_reference_table('halls'); INSERT INTO halls VALUES (1)",
+		"CREATE TABLE seats (k int, hall int REFERENCES halls); CREATE TABLE holds (k int)",
+		"SELECT create_distributed_table('seats', 'k'), create_distributed_table('holds', 'k')", "CREATE TABLE tally AS SELECT 0 AS n",
+		"CREATE FUNCTION sell() RETURNS void LANGUAGE plpgsql AS $$BEGIN "+work+"; END$$", trigger("hold", "AFTER INSERT ON holds FOR EACH ROW", work))
+	split(t, c, 0)
+	for k := range 20 {
+		s.Run("BEGIN; INSERT INTO seats VALUES (%d, 1); SELECT sell(); COMMIT", k)
+	}
+	s.Want("20", "TABLE tally")
+	s.Run("INSERT INTO holds SELECT generate_series(1, 20)")
+	s.Want("40", "TABLE tally")
+	const derived = `SELECT ARRAY(SELECT md5(prosrc) FROM pg_proc WHERE proname IN ('sell', 'hold') ORDER BY proname),
+		ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = 'public.holds'::regclass ORDER BY 1)`
+	behind(t, c, 1).Want(behind(t, c, 0).Run(derived), derived)
+}
+
+func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
+	s, holder, writer, second := c.Session(t, 0), behind(t, c, 1), behind(t, c, 1), behind(t, c, 1)
+	s.RunEach("CREATE TABLE t (k int, code int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT g, g FROM generate_series(1, 50) g")
+	holder.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM public.t FOR UPDATE")
+	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)")
+	const waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = '%s'"
+	second.Await("1", waiting, "transactionid")
+	writer.Run("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK public.t IN ROW EXCLUSIVE MODE")
+	holder.Run("COMMIT")
+	second.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))", writer.PgConn().PID())
+	split(t, c, 0)
+	writer.Run("COMMIT")
+	_, err := built()
+	s.Want("50", "SELECT count(*) FROM t")
+	if err != nil {
+		testcluster.WantError(t, err, "40001")
+		s.Run("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)")
+	}
+	s.Fails("23505", "INSERT INTO t VALUES (51, 1)")
+}

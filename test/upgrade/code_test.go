@@ -1,0 +1,36 @@
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestTriggersThatGetCallsWorkStraightAfterAnUpgrade(t *testing.T) {
+	c := begun(t, third)
+	c.Session(t, 0).RunEach("CREATE TABLE sales (k int); CREATE TABLE trail (k int)", "SELECT create_distributed_table('sales', 'k'), create_distributed_table('trail', 'k')",
+		`CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE r trail; BEGIN
+			r.k := NEW.k; INSERT INTO trail VALUES (r.*); RETURN NULL; EXCEPTION WHEN OTHERS THEN RETURN NULL; END$$`,
+		"CREATE TRIGGER trace AFTER INSERT ON sales FOR EACH ROW EXECUTE FUNCTION trace()")
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.Run("INSERT INTO sales SELECT generate_series(1, 10)")
+	s.Want("55", "SELECT sum(k) FROM trail")
+}
+
+func TestAnUpgradeMendsAStaleBody(t *testing.T) {
+	c := begun(t, fourth)
+	c.Session(t, 0).RunEach("CREATE TABLE stubs (n int)", "CREATE FUNCTION stub() RETURNS int LANGUAGE sql AS 'INSERT INTO stubs VALUES (1) RETURNING n'",
+		"CREATE TABLE sales (k int, n int DEFAULT stub())", "SELECT create_distributed_table('sales', 'k')",
+		"CREATE FUNCTION sell(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO sales (k) VALUES (key); END'",
+		"ALTER TABLE sales ALTER n DROP DEFAULT", "ALTER TABLE sales ALTER n SET DEFAULT stub()")
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	s := c.Session(t, 0)
+	for k := range 12 {
+		s.Run("SELECT sell(%d)", k)
+		s.Want("1", "SELECT count(*) FROM sales WHERE k = %d", k)
+	}
+	s.Want("12", "SELECT count(*) FROM stubs")
+}
