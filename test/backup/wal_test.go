@@ -42,6 +42,7 @@ func TestDamagedWALOfANewPrimaryIsNotArchived(t *testing.T) {
 	nodes := c.Status(t.Context()).Nodes
 	standby := nodes[slices.IndexFunc(nodes, func(n health.Node) bool { return n.Member != nil && !n.Primary })]
 	c.awaitPoint(t)
+	testcluster.Dial(t, c.SocketDSN(standby)).Await("1", "SELECT count(*) FROM pg_class WHERE relname = 'notes'")
 	testcluster.Dial(t, c.SocketDSN(standby)).Await("1", "SELECT count(*) FROM notes")
 	c.flipInWAL(t, standby.Name, "needleneedle")
 

@@ -2,6 +2,7 @@ package split_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -39,8 +40,20 @@ func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
 	writer.Run("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK public.t IN ROW EXCLUSIVE MODE")
 	holder.Run("COMMIT")
 	second.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))", writer.PgConn().PID())
-	split(t, c, 0)
+	// The split must wait for the build. One that does not is given the time to overtake it.
+	ended := make(chan error, 1)
+	go func() {
+		_, err := trySplit(c, 0)
+		ended <- err
+		close(ended)
+	}()
+	select {
+	case err := <-ended:
+		testcluster.Check(t, err)
+	case <-time.After(8 * time.Second):
+	}
 	writer.Run("COMMIT")
+	testcluster.Check(t, <-ended)
 	_, err := built()
 	s.Want("50", "SELECT count(*) FROM t")
 	if err != nil {

@@ -161,5 +161,5 @@ BEGIN
   INSERT INTO sluice.first_split VALUES (leave_for_child.remakings);
 END $$;
 
-REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard, sluice.stray_tables, sluice.stray_condition, sluice.truncate_strays,
+REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard(integer, bytea), sluice.stray_tables, sluice.stray_condition, sluice.truncate_strays,
   sluice.delete_strays, sluice.end_sweep FROM PUBLIC;

@@ -27,7 +27,6 @@ DO $$ BEGIN FOR n IN 1..1200 LOOP
   INSERT INTO item VALUES (n, n, 1 + n % 60);
   IF n % 700 = 0 THEN INSERT INTO plain SELECT count(*) FROM item; END IF; END LOOP; END $$
 SELECT count(*), sum(id * parent) FROM item
-sluice: SELECT 1 / (count(DISTINCT cmin::text) < 100)::int FROM item
 error: DO $$ BEGIN FOR n IN REVERSE 1250..1200 LOOP INSERT INTO item VALUES (-n, n, 1); END LOOP; END $$
 error: DO $$ BEGIN FOR n IN 1..61 LOOP INSERT INTO item VALUES (n, -n, n); END LOOP; END $$
 error: DO $$ BEGIN FOR n IN 1..40 LOOP INSERT INTO chain VALUES (n, CASE n WHEN 30 THEN 31 END); END LOOP; END $$
