@@ -12,7 +12,6 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-
 // newWatches returns what gives each foreign key the triggers that it needs.
 func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement) {
 	for _, r := range cat.Relations() {

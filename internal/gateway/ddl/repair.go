@@ -58,7 +58,6 @@ func (c *change) repair() error {
 	return c.describeAgain()
 }
 
-
 // neededRepairs is tableRepairs, less the move of a table without rows. Preparing for that costs each backend all its plans.
 func (c *change) neededRepairs(old, r *catalog.Relation) ([]func() error, error) {
 	if !old.Spread() {
