@@ -60,7 +60,12 @@ func newInsert(s Session, p *plan.Plan) *insert {
 	if in.keyed == nil {
 		return nil
 	}
-	if q := in.keyed.Statement.(*plan.Query); q.Spreads || q.Whole.Route.All || q.Whole.Route.First || q.Sets != nil {
+	q := in.keyed.Statement.(*plan.Query)
+	if q.Spreads || q.Whole.Route.All || q.Whole.Route.First || q.Sets != nil {
+		return nil
+	}
+	// No backend knows the key, so a trigger or default could not recall it, and one that draws would outdate lastval.
+	if q.Access.Sequences != 0 {
 		return nil
 	}
 	in.tableName, in.sequenceName = in.table.QualifiedName(), in.sequence.QualifiedName()
