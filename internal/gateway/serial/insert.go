@@ -65,7 +65,7 @@ func newInsert(s Session, p *plan.Plan) *insert {
 		return nil
 	}
 	// No backend knows the key, so a trigger or default could not recall it, and one that draws would outdate lastval.
-	if q.Access.Sequences != 0 {
+	if q.Access.Sequences != 0 || !q.Access.NoCode() {
 		return nil
 	}
 	in.tableName, in.sequenceName = in.table.QualifiedName(), in.sequence.QualifiedName()
