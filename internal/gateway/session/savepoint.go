@@ -73,6 +73,7 @@ func (s *session) rollbackTo(name string) error {
 	s.tx.readOnly, s.tx.private, s.tx.failed = sp.readOnly, sp.private, false
 	s.tx.savepoints, s.tx.channels = s.tx.savepoints[:i+1:i+1], sp.channels
 	s.tx.postponed = sp.postponed
+	s.passed.resume()
 	s.returnLocks(sp.lent)
 	s.forgetWrites(sp.writes)
 	s.adopt()

@@ -26,6 +26,9 @@ type passed struct {
 	spent, block bool
 }
 
+// resume follows a ROLLBACK TO, after which statements belong to the open transaction again.
+func (p *passed) resume() { *p = passed{used: p.used} }
+
 func partOf(p *plan.Plan, uses bool) part {
 	switch st := p.Statement.(type) {
 	case *plan.Commit:
