@@ -53,7 +53,7 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
-	return c.isForcedToCall(f) || f.Reach == Unknown || f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
+	return c.isForcedToCall(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
 		return misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
 	})
 }
@@ -102,9 +102,10 @@ func (c *Catalog) chooseCalls(f *Function, at home) {
 	layout := f.layout()
 	for grown := layout != nil; grown; {
 		grown = false
+		ids := c.idSites(f, at)
 		for i := range layout.Sites {
 			site := layout.Sites[i].Code
-			if _, calls := f.calls[i]; calls || c.staysAt(at, f, site) {
+			if _, calls := f.calls[i]; calls || !ids[i] && c.staysAt(at, f, site) {
 				continue
 			}
 			grown = c.addCall(f, i) || grown
@@ -204,6 +205,7 @@ func callingEffects(f *Function, far Usage) Effects {
 		Calls: true, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
 		Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
 		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
+		CallsAnything: far.AnyTable || far.CallsAnything,
 	}
 }
 
@@ -334,7 +336,28 @@ func (c *Catalog) CallsRowByRow(tables []uint32) bool {
 }
 
 // WantedCues returns those that keep a table's triggers in order across shards.
-func (c *Catalog) WantedCues(r *Relation) (cues Cues) {
+func (c *Catalog) WantedCues(r *Relation) Cues {
+	cues, root := c.ownCues(r), r
+	for parent := c.relationByOID[r.Parent]; parent != nil && parent.Partitioned; parent = c.relationByOID[parent.Parent] {
+		root = parent
+	}
+	if root != r && r.Spread() && !r.Partitioned { // the gateway counts the rows of an insert, whichever partitions they go to
+		all := c.partitionCues(root)
+		cues = Cues{cues.Before | all.Before&Insert, cues.After | all.After&Insert}
+	}
+	return cues
+}
+
+func (c *Catalog) partitionCues(r *Relation) Cues {
+	cues := c.ownCues(r)
+	for _, oid := range r.heirs {
+		its := c.partitionCues(c.relationByOID[oid])
+		cues = Cues{cues.Before | its.Before, cues.After | its.After}
+	}
+	return cues
+}
+
+func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
 		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !t.Deferrable || r.Partitioned {
 			continue

@@ -62,6 +62,8 @@ type Effects struct {
 	SetsConstraints bool
 	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
 	Calls, CallsSteadily bool
+	// CallsAnything says that the text of some call is known only at run time.
+	CallsAnything bool
 	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
 	Defers, CallsDefer bool
 }
@@ -97,6 +99,7 @@ func (e *Effects) Add(other Effects) {
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
 	e.Calls = e.Calls || other.Calls
 	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
+	e.CallsAnything = e.CallsAnything || other.CallsAnything
 	e.Defers = e.Defers || other.Defers
 	e.CallsDefer = e.CallsDefer || other.CallsDefer
 }

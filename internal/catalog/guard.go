@@ -26,6 +26,7 @@ func isPolymorphic(oid uint32) bool { return slices.Contains(polymorphic, oid) }
 // guards returns the guards that the code's body needs.
 func (t typing) guards() *routine.Guards {
 	g := t.code.NewGuards()
+	g.Handlers()
 	for _, f := range t.code.Flows {
 		switch f.Kind {
 		case routine.Into, routine.Loop:

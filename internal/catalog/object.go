@@ -101,7 +101,7 @@ func (t typing) readsAsID(cast routine.Cast) bool {
 // numbersObjects reports whether a function may take a number for the id of an object.
 func (t typing) numbersObjects() bool {
 	return t.code.NumbersObjects || slices.ContainsFunc(t.code.Comparisons, t.comparesWithNumber) ||
-		slices.ContainsFunc(t.code.Casts, t.readsAsID) || t.hasClientID() && t.namesObjects()
+		slices.ContainsFunc(t.code.Casts, t.readsAsID) || t.hasClientID() && t.namesObjects() || slices.ContainsFunc(t.code.Flows, t.storesListedID)
 }
 
 // takesIDs reports whether a function may make an object of an argument that is an oid.

@@ -10,11 +10,17 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 	for i := range f.calls {
 		s := new(sites[i])
 		// Whoever calls an SQL function in a select list takes its rows one by one.
-		s.Leaves = s.Leaves || f.Language == "sql" && f.ReturnsSet && i == len(sites)-1
+		isResult := f.Language == "sql" && f.ReturnsSet && i == len(sites)-1
+		s.Leaves = s.Leaves || isResult
 		switch {
 		case s.Opens && (f.ReturnsCursor || c.seesQueryRun(f, s, sites)):
 			paced[i] = routine.WantCursor
-		case (s.Leaves || s.Body > 0) && c.seesQueryRun(f, s, sites[i-s.Body:i]):
+		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
+		case isResult:
+			paced[i] = routine.WantEach
+		case s.OfCursor || f.Procedure || f.OID == 0: // code that may commit fetches no rows ahead
+			paced[i] = routine.WantUnfetched
+		default:
 			paced[i] = routine.WantLoop
 		}
 	}

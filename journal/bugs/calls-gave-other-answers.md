@@ -5,8 +5,8 @@
 | Effect | Cause | Now |
 | --- | --- | --- |
 | A record's field did not round what it was given, and text was compared by its bytes. | Variables travel as a row's text, and answers as constants. Both had only their types. | Both get PostgreSQL's own modifier and collation. |
-| A query saw what its own function had written. | A statement's later step is a new command to its shard. | 0A000, if that step reads a table that has been written. |
-| A loop or cursor ran a writing function for rows that were never fetched. | A call runs to its end. | 0A000, if the code could tell (`catalog/paced.go`). |
+| A query saw what its own function had written. | A statement's later step is a new command to its shard. | [That table is read first](query-sees-its-functions-writes.md). |
+| A loop or cursor ran a writing function for rows that were never fetched. | A call runs to its end. | [The function waits for its row](left-loop-deletes-all.md), if the code could tell (`catalog/paced.go`). |
 | A function that a `DO` block called wrote without the block's settings. | A call carries the settings that some stored function changes. A block is not stored. | The block lists its own in a setting, which calls read and carry on. |
 | `SELECT ... INTO ... FOR UPDATE SKIP LOCKED` left a second worker no row. | The first had locked them all. | The call has `LIMIT 1`. |
 | Deferred triggers wrote an outbox in another order than their statements had run. | They fired shard after shard. | They take turns by the batch in which their rows were written. |

@@ -10,4 +10,6 @@ Found by a model testing stored code across shards.
 
 **Test.** `TestATriggersTableIsKnownOnOtherShards` in `test/calls`.
 
-**Cost and what is left.** An id that is first copied to a variable, or passed to another function, still travels as the shard's own number.
+**Copies.** That left an id which is first copied to a variable, or passed to another function, and one that a call has returned and the trigger casts to `regclass`. Translating by value cannot work, since one shard's id for a table is often another's for something else. So once ids pass between a trigger and its calls, its variables hold only shard 0's: what assigns `TG_RELID` to one, compares them, or finds an object by one is a call too (`catalog/ownid.go`). `TestIdsPassBetweenATriggerAndItsCalls` shows it.
+
+**Cost and what is left.** Those further calls. Code that selects a catalog's column straight into a `regclass` variable must run on shard 0.

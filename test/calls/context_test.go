@@ -49,3 +49,45 @@ func TestATriggersTableIsKnownOnOtherShards(t *testing.T) {
 		"CREATE TRIGGER note AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION note()", "INSERT INTO items SELECT generate_series(1, 12)")
 	s.Want("items|items|2|12", "SELECT relname, name, width, count(*) FROM seen LEFT JOIN pg_class c ON c.oid = source GROUP BY 1, 2, 3")
 }
+
+func TestIdsPassBetweenATriggerAndItsCalls(t *testing.T) {
+	s := openBank(t, cluster)
+	s.RunEach("CREATE TABLE notes (body text)", "INSERT INTO notes SELECT string_agg(md5(i::text), '') FROM generate_series(1, 500) i",
+		"CREATE TABLE items (id int, name text) PARTITION BY LIST (id)", "CREATE TABLE rest PARTITION OF items DEFAULT", "SELECT create_distributed_table('items', 'id')",
+		"CREATE FUNCTION name_of(id oid) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT relname FROM pg_class WHERE oid = id) || (SELECT min(balance) FROM accounts); END'",
+		"CREATE FUNCTION spelled(id oid) RETURNS text LANGUAGE sql AS 'SELECT id::regclass::text'")
+	for _, c := range [][2]string{
+		{"rest", "DECLARE own oid := TG_RELID; BEGIN SELECT relname INTO NEW.name FROM pg_class WHERE oid = own;"},
+		{"rest", "DECLARE own regclass := TG_RELID; BEGIN SELECT relname INTO NEW.name FROM pg_class WHERE oid = own;"},
+		{"rest", "DECLARE own oid[]; BEGIN own := ARRAY[TG_RELID]; SELECT relname INTO NEW.name FROM pg_class WHERE oid = ANY (own);"},
+		{"restrestrest", "DECLARE own oid := TG_RELID; BEGIN SELECT relname INTO NEW.name FROM pg_class WHERE oid = own; NEW.name := NEW.name || own::regclass; NEW.name := NEW.name || spelled(own);"},
+		{"rest100", "BEGIN NEW.name := name_of(TG_RELID);"},
+		{"items", "DECLARE parent oid; BEGIN SELECT inhparent INTO parent FROM pg_inherits WHERE inhrelid = TG_RELID; NEW.name := parent::regclass;"},
+		{"items", "DECLARE r record; BEGIN FOR r IN SELECT * FROM pg_inherits LOOP IF r.inhrelid = TG_RELID THEN NEW.name := r.inhparent::regclass; END IF; END LOOP;"},
+	} {
+		s.RunEach("CREATE OR REPLACE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ "+c[1]+" RETURN NEW; END $$",
+			"CREATE OR REPLACE TRIGGER note BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION note()", "DELETE FROM items", "INSERT INTO items SELECT generate_series(1, 12)")
+		s.Want(c[0]+"|12", "SELECT name, count(*) FROM items GROUP BY 1 -- "+c[1])
+	}
+}
+
+func TestAParallelSafeFunctionMayCall(t *testing.T) {
+	s := openBank(t, cluster)
+	s.RunEach("ALTER FUNCTION total PARALLEL SAFE", "CREATE TABLE events AS SELECT generate_series(1, 2000) AS size", "ANALYZE events",
+		"SET parallel_setup_cost = 0", "SET parallel_tuple_cost = 0", "SET min_parallel_table_scan_size = 0", "SET max_parallel_workers_per_gather = 3", "BEGIN")
+	s.Want("1200", "SELECT count(*) FROM events WHERE size > (SELECT total())")
+	s.Want("3", "SELECT DISTINCT current_setting('max_parallel_workers_per_gather') FROM events")
+	s.RunEach("COMMIT")
+}
+
+func TestATemporaryTableTakesNoFunctionOfAnotherShard(t *testing.T) {
+	s := openBank(t, cluster)
+	s.Run("CREATE FUNCTION balance_of(who int) RETURNS int LANGUAGE sql AS 'SELECT balance FROM accounts WHERE id = who'")
+	for _, definition := range []string{
+		"CREATE TEMP TABLE more (n int DEFAULT balance_of(1)) ON COMMIT DROP", "ALTER TABLE staged ADD CHECK (balance_of(n) > 0)", "ALTER TABLE staged ALTER n TYPE int USING balance_of(n)",
+	} {
+		s.RunEach("BEGIN", "CREATE TEMP TABLE staged (n int) ON COMMIT DROP")
+		s.Fails("0A000", definition)
+		s.Run("ROLLBACK")
+	}
+}

@@ -12,5 +12,7 @@ func TestCodeLocksOnlyTheRowThatItSelectsInto(t *testing.T) {
 	a.Want("1", "SELECT take_chore()")
 	a.Want("1", "SELECT next_chore()")
 	b.Want("2", "SELECT take_chore()")
+	a.RunEach("COMMIT", "BEGIN", "DO $$ DECLARE x int; BEGIN SELECT k INTO x FROM chores FOR UPDATE; END $$")
+	b.Want("8", "SELECT count(*) FROM (SELECT FROM chores FOR UPDATE SKIP LOCKED) free")
 	a.RunEach("COMMIT", "DROP FUNCTION take_chore, next_chore")
 }

@@ -26,18 +26,23 @@ const (
 	WantStrict Want = "strict"
 	// WantValue is for an expression. Its one column is named "value".
 	WantValue Want = "value"
-	// WantRows takes them all.
-	WantRows Want = "rows"
-	// WantLoop and WantCursor take them bit by bit, in code that could tell if the query's functions ran ahead.
+	// WantRows takes them all. So do WantReturned, for RETURN QUERY, and WantExecuted, for EXECUTE with INTO, which counts them.
+	WantRows     Want = "rows"
+	WantReturned Want = "returned"
+	WantExecuted Want = "executed"
+	// The rest take them bit by bit, in code that could tell if the query's functions ran ahead. WantEach is for an SQL function.
 	WantLoop   Want = "loop"
 	WantCursor Want = "cursor"
+	WantEach   Want = "each"
+	// WantUnfetched is for a loop that fetches ahead on a shard, where PostgreSQL might not.
+	WantUnfetched Want = "unfetched"
 )
 
 // Calling says how a body is to call.
 type Calling struct {
 	// Sites has the statement of each site that calls, by its index.
 	Sites map[int]Bound
-	// Paced has those that need WantLoop or WantCursor.
+	// Paced has those that take their rows bit by bit.
 	Paced map[int]Want
 	// Steady says that the code is not volatile, and so reads by its caller's snapshot.
 	Steady bool
@@ -161,6 +166,10 @@ func (s *Site) result(bound Bound, how *Calling, ofSet Want) string {
 	if how.Set {
 		want = ofSet
 	}
+	if want == WantEach {
+		return fmt.Sprintf("SELECT sluice_answer.* FROM sluice.call_for_cursor(%s, ARRAY[%s]) AS sluice_cursor (name, remaining), "+
+			"sluice.next_row(sluice_cursor.name, sluice_cursor.remaining) AS sluice_answer (%s)", s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
+	}
 	return fmt.Sprintf("SELECT * FROM sluice.call_for_rows(%s, ARRAY[%s]) AS sluice_answer (%s)",
 		s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
 }
@@ -172,11 +181,16 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 		statement, values = "("+s.sql+")::pg_catalog.text", s.using
 	}
 	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s",
-		statement, want, how.Steady, values, bound.declarations(want), SettingsSQL(how.Settings))
+		statement, want, how.Steady, values, bound.declarations(want), settingsSQL(how.Settings))
 }
 
-// SettingsSQL returns the last argument of sluice.call, which has the search path and some other settings.
-func SettingsSQL(names []string) string {
+// Arguments returns those of sluice.call for a volatile query whose parameters are some expressions.
+func Arguments(sql string, want Want, parameters, settings []string) string {
+	return new(Site).arguments(want, Bound{sql: sql, variables: parameters}, &Calling{Settings: settings})
+}
+
+// settingsSQL returns the last argument of sluice.call, which has the search path and some other settings.
+func settingsSQL(names []string) string {
 	var settings []string
 	for _, name := range append([]string{"search_path"}, names...) {
 		settings = append(settings, fmt.Sprintf("%s, sluice.backend_setting(%[1]s, true)", sqltext.Literal(name)))

@@ -2,6 +2,7 @@ package routine
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,20 +15,23 @@ import (
 // A cursor that is declared with its query has no place for a call. So a body's
 // Layout is that of an equal one, in which the query stands wherever the cursor is opened.
 
+// cursorMark comes before the query that a loop has in its cursor's place.
+const cursorMark = "/*cursor*/"
+
 // boundCursor is such a declaration.
 type boundCursor struct {
 	scroll, query string
 	names, types  []string
-	// scope counts the names that its query can see.
-	scope int
+	// scope and labels count the variables and labels that its query can see.
+	scope, labels int
 	// edits replace it and its uses. Kept says that they would change its meaning.
 	edits []edit
 	kept  bool
 }
 
-// declareCursor takes the words of a declaration, and that of its keyword.
-func (r siteReader) declareCursor(first, keyword, end int) {
-	c := &boundCursor{scroll: oneLine(r.text(first+1, keyword)), scope: len(r.names) + 1}
+// declareCursor takes the words of a declaration, and that of its keyword. It returns a reader that knows the cursor.
+func (r siteReader) declareCursor(first, keyword, end int) siteReader {
+	c := &boundCursor{scroll: oneLine(r.text(first+1, keyword)), scope: len(r.names) + 1, labels: len(r.labels)}
 	i := keyword + 1
 	for r.is(i, "(", ",") {
 		next := r.find(i+1, ",", ")")
@@ -37,19 +41,15 @@ func (r siteReader) declareCursor(first, keyword, end int) {
 		i++
 	}
 	c.query = oneLine(r.text(i+1, end))
-	// Where it is opened, a name must not mean a variable that is declared later.
-	declaredLater := func(w Word) bool {
-		declared := len(r.Variables[w.Text])
-		return w.Name && !slices.Contains(r.CursorArguments, w.Text) && (declared > 1 || declared == 1 && !slices.Contains(r.names, w.Text))
-	}
 	name := r.at(first).Text
-	c.kept = len(r.Variables[name]) > 1 || slices.ContainsFunc(r.words[i+1:end], declaredLater)
 	for n, w := range r.words {
 		c.kept = c.kept || w.Name && w.Text == name && r.is(n-1, "of", "for", ".") // CURRENT OF, an alias or a label
 	}
 	at := r.spanOf(first+1, end)
 	c.edits = []edit{{at.start, at.end, "refcursor" + strings.Repeat("\n", strings.Count(r.body[at.start:at.end], "\n"))}}
+	*r.declared, r.cursors = append(*r.declared, c), maps.Clone(r.cursors)
 	r.cursors[name] = c
+	return r
 }
 
 // useCursor takes the words from a cursor's name to the end of its arguments, within a statement. A loop declares its variable.
@@ -60,12 +60,8 @@ func (r siteReader) useCursor(i, end int, statement span, loopVariable string) {
 	}
 	var values, arguments string
 	query := c.query
-	if c.scope <= len(r.names) { // a later variable may hide one that the query means
-		hiding := slices.DeleteFunc(slices.Concat(r.names[c.scope:], []string{strings.ToLower(loopVariable)}), func(name string) bool {
-			return name == "" || !slices.Contains(r.names[:c.scope], name)
-		})
-		c.kept = c.kept || c.readsAnyOf(hiding)
-	}
+	// A name in the query must not come to mean what was declared after it.
+	c.kept = c.kept || c.readsAnyOf(slices.Concat(r.names[c.scope:], r.labels[c.labels:], []string{FoldCase(strings.Trim(loopVariable, `"`))}))
 	for n, last := 0, i+1; last < end-1 && n < len(c.names); n++ {
 		first, position := last+1, n
 		if last = r.find(first, ",", ")"); r.is(first+1, ":=", "=>") {
@@ -83,7 +79,7 @@ func (r siteReader) useCursor(i, end int, statement span, loopVariable string) {
 	}
 	opening := r.text(i, i+1) + " " + c.scroll + " FOR " + query
 	if loopVariable != "" {
-		opening, arguments = query, arguments+loopVariable+" record; "
+		opening, arguments = cursorMark+query, arguments+loopVariable+" record; "
 	}
 	at := r.spanOf(i, end)
 	c.edits = append(c.edits, edit{statement.start, statement.start, " DECLARE " + values + arguments + "BEGIN "},
@@ -138,7 +134,7 @@ func renamed(sql, from, to string) string {
 
 // unbound returns the edits that do away with the cursors.
 func (r siteReader) unbound() (edits []edit) {
-	for _, c := range r.cursors {
+	for _, c := range *r.declared {
 		if !c.kept {
 			edits = append(edits, c.edits...)
 		}

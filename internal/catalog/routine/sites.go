@@ -1,7 +1,9 @@
 package routine
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -15,6 +17,8 @@ type Site struct {
 	// For the query of a loop, Body counts the sites within that, which come just before. Leaves says that the loop may end early.
 	Body   int
 	Leaves bool
+	// OfCursor says that the loop was one over a declared cursor, which fetches no rows ahead.
+	OfCursor bool
 
 	kind siteKind
 	want Want
@@ -23,8 +27,8 @@ type Site struct {
 	dynamic    bool
 	// into is the INTO clause of a statement.
 	into string
-	// names are the variables and labels in scope.
-	names []string
+	// names are the variables in scope, and labels the names that may qualify one.
+	names, labels []string
 	// The site is the text of span. That of a value lies within the statement or declaration of around.
 	span, around span
 }
@@ -65,7 +69,7 @@ func (c *Code) Layout(trigger bool) *Layout {
 		return nil
 	}
 	words, _ := Words(c.body)
-	r := siteReader{flowReader: flowReader{Code: c, words: words}, layout: &Layout{code: c}, cursors: map[string]*boundCursor{}}
+	r := siteReader{flowReader: flowReader{Code: c, words: words}, layout: &Layout{code: c}, declared: new([]*boundCursor), cursors: map[string]*boundCursor{}}
 	if c.language == "sql" {
 		r.sqlBody()
 	} else {
@@ -84,22 +88,40 @@ func (c *Code) Layout(trigger bool) *Layout {
 	return r.layout
 }
 
-// Catches reports whether the body has an exception handler.
-func (l *Layout) Catches() bool { return l.blocks != nil }
+// Targets returns the variables that get the values of a site.
+func (l *Layout) Targets(site int) (targets []Target) {
+	at := l.Sites[site].span
+	for _, f := range l.code.Flows {
+		if f.Kind == Loop {
+			f.end = f.inner
+		}
+		if f.start <= at.start && at.end <= f.end {
+			targets = append(targets, f.Targets...)
+		}
+	}
+	return targets
+}
 
 // siteReader follows PL/pgSQL's grammar through a body that its parser has accepted.
 // Each method takes the first word of what it reads, and returns the word after that.
 type siteReader struct {
 	flowReader
-	layout  *Layout
-	cursors map[string]*boundCursor
-	// names and depth are those of the place, and first is the first word of its statement. A method changes only its own copy.
-	names        []string
-	depth, first int
+	layout *Layout
+	// declared has all cursors that have a query, and cursors those in scope.
+	declared *[]*boundCursor
+	cursors  map[string]*boundCursor
+	// names, labels and depth are those of the place, and first is the first word of its statement. A method changes only its own copy.
+	names, labels []string
+	depth, first  int
 }
 
 func (r siteReader) with(names ...string) siteReader {
 	r.names = append(slices.Clip(r.names), names...)
+	return r
+}
+
+func (r siteReader) labelled(label string) siteReader {
+	r.labels = append(slices.Clip(r.labels), label)
 	return r
 }
 
@@ -109,13 +131,13 @@ func (r siteReader) spanOf(i, end int) span {
 
 func (r siteReader) addSite(s Site, i, end int) {
 	if i < end {
-		s.names, s.span = r.names, r.spanOf(i, end)
+		s.names, s.labels, s.span = r.names, r.labels, r.spanOf(i, end)
 		r.layout.Sites = append(r.layout.Sites, s)
 	}
 }
 
 func (r siteReader) sqlBody() {
-	r = r.with(r.header.Name)
+	r = r.labelled(r.header.Name)
 	for name := range r.header.Types {
 		r = r.with(name)
 	}
@@ -123,7 +145,7 @@ func (r siteReader) sqlBody() {
 		words, _ := Words(statement.Text)
 		if words = slices.DeleteFunc(words, func(w Word) bool { return w.Is(";") }); len(words) > 0 {
 			at := span{statement.Offset + words[0].Start, statement.Offset + words[len(words)-1].End}
-			r.layout.Sites = append(r.layout.Sites, Site{kind: sqlSite, want: WantCount, sql: r.body[at.start:at.end], names: r.names, span: at})
+			r.layout.Sites = append(r.layout.Sites, Site{kind: sqlSite, want: WantCount, sql: r.body[at.start:at.end], names: r.names, labels: r.labels, span: at})
 		}
 	}
 	if n := len(r.layout.Sites); n > 0 {
@@ -132,7 +154,7 @@ func (r siteReader) sqlBody() {
 }
 
 func (r siteReader) plpgsqlBody(trigger bool) {
-	if r = r.with(r.header.Name, "found").with(r.header.Arguments...); trigger {
+	if r = r.labelled(r.header.Name).with("found").with(r.header.Arguments...); trigger {
 		r = r.with("new", "old").with(triggerVariables...)
 	}
 	i := 0
@@ -157,7 +179,7 @@ func (r siteReader) assigns(i int) bool {
 func (r siteReader) anyStatement(first int) int {
 	i, earlier := first, len(r.layout.Sites)
 	if r.first = first; r.is(i, "<<") {
-		r, i = r.with(r.at(i+1).Text), i+3
+		r, i = r.labelled(r.at(i+1).Text), i+3
 	}
 	end := r.find(r.unlabelled(i), ";")
 	for n := earlier; n < len(r.layout.Sites); n++ {
@@ -210,7 +232,7 @@ func (r siteReader) block(i int) int {
 		}
 		end := r.find(i, ";")
 		if sign := r.find(i+1, ":=", "=", "default", "cursor", ";"); r.is(sign, "cursor") {
-			r.declareCursor(i, sign, end)
+			r = r.declareCursor(i, sign, end)
 		} else if sign < end {
 			r.addSite(Site{kind: defaultSite, want: WantValue, sql: "SELECT " + r.text(sign+1, end), around: r.spanOf(i, end)}, sign+1, end)
 		}
@@ -255,7 +277,7 @@ func (r siteReader) forLoop(i int) int {
 			source = r.value(valueSite, source, "..", "by", "loop") + 1
 		}
 	case r.is(source, "execute") || Statement(r.text(source, loop)) != nil:
-		r.query(Site{Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end)}, source, loop)
+		r.query(Site{Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end), OfCursor: strings.HasSuffix(r.body[:r.at(source).Start], cursorMark)}, source, loop)
 	default:
 		r.useCursor(source, loop, r.spanOf(r.first, r.find(end, ";")), r.text(i+1, i+2))
 	}
@@ -273,7 +295,7 @@ func (r siteReader) mayLeave(i, end int) bool {
 }
 
 func (r siteReader) query(s Site, i, end int) {
-	s.kind, s.want, s.sql = querySite, WantRows, r.text(i, end)
+	s.kind, s.want, s.sql = querySite, cmp.Or(s.want, WantRows), r.text(i, end)
 	if r.is(i, "execute") {
 		using := min(r.find(i, "using"), end)
 		s.dynamic, s.sql, s.using = true, r.text(i+1, using), r.text(using+1, end)
@@ -285,7 +307,7 @@ func (r siteReader) query(s Site, i, end int) {
 func (r siteReader) simple(i, end int) {
 	switch {
 	case r.is(i, "return") && r.is(i+1, "query"):
-		r.query(Site{}, i+2, end)
+		r.query(Site{want: WantReturned}, i+2, end)
 	case r.is(i, "return") && r.is(i+1, "next"):
 		r.value(valueSite, i+2, ";")
 	case r.is(i, "return"):
@@ -351,7 +373,7 @@ func (r siteReader) execute(first, end int) {
 		s.using, i = r.text(i+1, next), next
 	}
 	if s.want == WantInto {
-		s.want = WantRows // it counts them all
+		s.want = WantExecuted
 	}
 	r.addSite(s, first, end)
 }

@@ -118,7 +118,7 @@ func (s *Site) Width() int {
 type binder struct {
 	sql   string
 	words []Word
-	// candidates are the parameters, and the names that begin with one in scope.
+	// candidates are the parameters, and the names that may be variables.
 	candidates []*pg.Node
 	// listed are the items of lists in which row.* stands for its fields.
 	listed map[*pg.Node]bool
@@ -144,7 +144,7 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 		if !ok {
 			return
 		}
-		if fields := n.GetColumnRef().GetFields(); n.GetParamRef() != nil || fields != nil && fields[0].GetAStar() == nil && slices.Contains(s.names, fields[0].GetString_().Sval) {
+		if n.GetParamRef() != nil || s.mayBeVariable(tree.Strings(n.GetColumnRef().GetFields())) {
 			b.candidates = append(b.candidates, n)
 		}
 		for _, item := range slices.Concat(n.GetList().GetItems(), n.GetRowExpr().GetArgs()) {
@@ -161,6 +161,10 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 		}
 	})
 	return b
+}
+
+func (s *Site) mayBeVariable(parts []string) bool {
+	return len(parts) > 0 && slices.Contains(s.names, parts[0]) || len(parts) > 1 && slices.Contains(s.labels, parts[0]) && slices.Contains(s.names, parts[1])
 }
 
 func returningList(n *pg.Node) []*pg.Node {

@@ -52,14 +52,14 @@ BEGIN
       run := sluice.dblink_exec('sluice', 'wait');
     END LOOP;
   -- A cancel leaves its question unanswered on the connection, and dblink then fails with an internal error.
-  EXCEPTION WHEN connection_exception OR query_canceled OR internal_error THEN
+  EXCEPTION WHEN connection_exception OR query_canceled OR internal_error OR serialization_failure THEN
     IF 'sluice' = ANY (sluice.dblink_connections()) THEN
       PERFORM sluice.dblink_disconnect('sluice');
     END IF;
     IF SQLSTATE = '57014' THEN
       RAISE;
     END IF;
-    RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+    PERFORM sluice.restart_code(CASE SQLSTATE WHEN '40001' THEN SQLERRM ELSE 'PostgreSQL lost its connection to the shard node' END);
   END;
   IF run[3] > 1 THEN
     unused := set_config('sluice_drawn.s' || target::oid::text, (run[1:3] || ARRAY[statement, draws])::text, true);

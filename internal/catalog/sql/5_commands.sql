@@ -7,6 +7,12 @@ BEGIN
   RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = message, HINT = hint;
 END $$;
 
+-- The same, for a failure that restarts the transaction.
+CREATE FUNCTION sluice.restart_code(message text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE assert_failure USING SCHEMA = 'sluice', CONSTRAINT = 'restart', MESSAGE = message;
+END $$;
+
 -- Placement is NULL for a plain table.
 CREATE VIEW sluice.tables AS
 SELECT c.oid, relnatts, relfilenode, label AS placement FROM pg_class c

@@ -19,17 +19,20 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
+--   9     the value that max_parallel_workers_per_gather had before it
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
 CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RETURN set_config('session_preload_libraries', state::text, true);
 
 CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
-  RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer]);
+  RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer,
+    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer]);
 
+-- No call can be made in a parallel query, and a function that has been given calls keeps its user's PARALLEL SAFE.
 CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued) END;
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued) || set_config('max_parallel_workers_per_gather', '0', true) END;
 END $$;
 
 -- The node knows that a notice is this function's by its context. It returns the ticket under which the next order comes.
@@ -44,7 +47,9 @@ END $$;
 
 CREATE FUNCTION sluice.end_calls(token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.tell('end', NULL) || pg_sluice.set_state('{}') END;
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN concat(pg_sluice.tell('end', NULL),
+    CASE sluice.backend_setting('max_parallel_workers_per_gather', false) WHEN '0' THEN set_config('max_parallel_workers_per_gather', (pg_sluice.state())[9]::text, true) END,
+    pg_sluice.set_state('{}')) END;
 END $$;
 
 CREATE FUNCTION pg_sluice.raise(given jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
@@ -78,7 +83,7 @@ BEGIN
   IF given ->> 'Kind' <> 'fail' THEN
     RETURN given;
   ELSIF given IS NULL THEN
-    RAISE serialization_failure USING MESSAGE = 'PostgreSQL lost its connection to the shard node';
+    PERFORM sluice.restart_code('PostgreSQL lost its connection to the shard node');
   END IF;
   RETURN pg_sluice.raise(given -> 'Error');
 END $$;
@@ -226,7 +231,7 @@ BEGIN
 END $$;
 
 -- Runs steps on a backend that is not waiting. Only the node can have any for it.
-CREATE FUNCTION sluice.attend() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION sluice.attend() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $$
 BEGIN
   RETURN (pg_sluice.serve('ready', NULL) ->> 'Kind') || pg_sluice.set_state('{}');
 END $$;
@@ -236,7 +241,7 @@ CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGU
 DECLARE
   reply CONSTANT jsonb := pg_sluice.serve('call', report);
   unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
-    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint);
+    || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint || state[9:]);
 BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
 END $$;
@@ -273,12 +278,40 @@ CREATE FUNCTION sluice.call(statement text, want text, steady boolean, arguments
   RETURN pg_sluice.call(current_user, statement, want, steady, arguments, CASE WHEN sluice.backend_setting('sluice.carried', true) <> ''
     THEN sluice.with_carried(settings, sluice.backend_setting('sluice.carried', true)::text[] || 'sluice.carried'::text) ELSE settings END);
 
+-- What record_send would give for as many NULLs, for a record that has a type without a binary form. Each error tells one field's type.
+CREATE FUNCTION sluice.field_types(given record) RETURNS bytea LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  types regtype[] := ARRAY(SELECT 'boolean'::regtype FROM json_object_keys(row_to_json(given)));
+  columns text[] := ARRAY(SELECT format('c%s boolean', n) FROM generate_subscripts(types, 1) n);
+  misfit text[];
+  detail text;
+BEGIN
+  FOR tries IN 0 .. cardinality(types) LOOP
+    BEGIN
+      EXECUTE format('SELECT FROM sluice.same_record($1) AS fields (%s)', array_to_string(columns, ', ')) USING given;
+      EXIT;
+    EXCEPTION WHEN datatype_mismatch THEN
+      GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
+      misfit := regexp_match(detail, '^Returned type (.+) does not match expected type boolean in column .*?([0-9]+)[)]?[.]$');
+      types[misfit[2]::integer] := misfit[1];
+      columns[misfit[2]::integer] := format('c%s %s', misfit[2], misfit[1]);
+    END;
+  END LOOP;
+  RETURN int4send(cardinality(types)) || (SELECT string_agg(oidsend(type) || int4send(-1), '' ORDER BY n) FROM unnest(types) WITH ORDINALITY AS t (type, n));
+END $$;
+
 -- A call's arguments, spelled so that they read the same under any settings. The binary form tells their types.
 CREATE FUNCTION sluice.pack(arguments record, declarations text[] DEFAULT NULL) RETURNS json LANGUAGE plpgsql STABLE
   SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS $$
+DECLARE
+  sent pg_catalog.bytea;
 BEGIN
-  RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(pg_catalog.record_send(arguments), 'base64'),
-    'Declarations', declarations);
+  BEGIN
+    sent := pg_catalog.record_send(arguments);
+  EXCEPTION WHEN undefined_function OR assert_failure THEN -- regclass and its kin have none on most shards
+    sent := sluice.field_types(arguments);
+  END;
+  RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(sent, 'base64'), 'Declarations', declarations);
 END $$;
 
 -- These stand in for expressions, and for the statements of SQL functions. They run no text but the gateway's.
@@ -295,6 +328,15 @@ BEGIN
   RETURN answer;
 END $$;
 
+-- This one is for an item of a select list that is computed as its row is fetched. The sample has its type.
+CREATE FUNCTION sluice.call_for_value(statement text, want text, steady boolean, arguments json, settings text[], sample anyelement) RETURNS anyelement LANGUAGE plpgsql AS $$
+DECLARE
+  answer record;
+BEGIN
+  EXECUTE sluice.call(statement, want, steady, arguments, settings) INTO answer;
+  RETURN answer.value;
+END $$;
+
 CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT format('SELECT %s FROM (%s) AS answer (%s)', string_agg('c' || n || '::' || format_type(type, -1), ', ' ORDER BY n), answer, string_agg('c' || n, ', ' ORDER BY n))
@@ -304,6 +346,32 @@ END $$;
 CREATE FUNCTION sluice.call_for_rows(statement text, want text, steady boolean, arguments json, settings text[], types regtype[]) RETURNS SETOF record LANGUAGE plpgsql AS $$
 BEGIN
   RETURN QUERY EXECUTE sluice.cast_answer(sluice.call(statement, want, steady, arguments, settings), types);
+END $$;
+
+-- The same for an answer whose rows must not be computed before they are taken. It gives a cursor once for each, to be read with next_row.
+CREATE FUNCTION sluice.call_for_cursor(statement text, want text, steady boolean, arguments json, settings text[], types regtype[])
+  RETURNS TABLE (name refcursor, remaining integer) LANGUAGE plpgsql AS $$
+DECLARE
+  answer CONSTANT pg_catalog.text := sluice.call(statement, want, steady, arguments, settings);
+BEGIN
+  FOR n IN REVERSE pg_catalog.split_part(answer, ' ', 2)::integer .. 1 LOOP
+    IF name IS NULL THEN
+      OPEN name NO SCROLL FOR EXECUTE sluice.cast_answer(answer, types);
+    END IF;
+    remaining := n;
+    RETURN NEXT;
+  END LOOP;
+END $$;
+
+CREATE FUNCTION sluice.next_row(name refcursor, remaining integer) RETURNS record LANGUAGE plpgsql AS $$
+DECLARE
+  answer record;
+BEGIN
+  FETCH name INTO answer;
+  IF pg_catalog.int4eq(remaining, 1) THEN
+    CLOSE name;
+  END IF;
+  RETURN answer;
 END $$;
 
 -- Begins each block that has a handler, so that the gateway sets a savepoint before the block's first call. A block
@@ -461,3 +529,8 @@ BEGIN
   RETURN pg_catalog.concat(pg_catalog.textcat('::', pg_catalog.substring(detail, '^Returned type (.+) does not match expected type boolean')),
     CASE WHEN t.collated THEN pg_catalog.textcat(' COLLATE ', its_collation) END);
 END $$;
+
+-- The schema and name of a domain, if the caller may name it.
+CREATE FUNCTION sluice.domain_name(type regtype) RETURNS json LANGUAGE sql STABLE
+  RETURN (SELECT json_build_object('Schema', nspname, 'Name', typname) FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+    WHERE t.oid = type AND typtype = 'd' AND has_schema_privilege(n.oid, 'USAGE'));

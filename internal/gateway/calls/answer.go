@@ -3,12 +3,14 @@ package calls
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -26,6 +28,9 @@ type Answer struct {
 	// values has those of each column, for the rows that are kept.
 	values [][][]byte
 	kept   int
+	// formats and codecs are set by ChooseFormats.
+	formats pgwire.Formats
+	codecs  *pgtype.Map
 }
 
 // Wants reports whether the code would look at another row.
@@ -38,7 +43,7 @@ func (a *Answer) Reads() bool {
 
 func (a *Answer) limit() int {
 	switch a.Want {
-	case routine.WantRows, routine.WantLoop, routine.WantCursor:
+	case routine.WantRows, routine.WantReturned, routine.WantExecuted, routine.WantLoop, routine.WantCursor, routine.WantEach, routine.WantUnfetched:
 		return math.MaxInt
 	case routine.WantStrict, routine.WantValue:
 		return 2
@@ -49,13 +54,18 @@ func (a *Answer) limit() int {
 }
 
 // Add keeps a copy of a row that is wanted.
-func (a *Answer) Add(row [][]byte) {
+func (a *Answer) Add(row [][]byte) error {
 	if a.kept++; a.values == nil {
 		a.values = make([][][]byte, len(a.Columns))
 	}
 	for i := range a.values {
-		a.values[i] = append(a.values[i], slices.Clone(row[i]))
+		value, err := a.spell(i, row[i])
+		if err != nil {
+			return err
+		}
+		a.values[i] = append(a.values[i], value)
 	}
+	return nil
 }
 
 // SQL returns the SELECT, or the error that PL/pgSQL has for such a result. Count is that of the statement's tag.
@@ -75,9 +85,6 @@ func (a *Answer) SQL(cat *catalog.Catalog, count int64) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if a.Declarations != nil {
-			cast += string(a.Declarations[i])
-		}
 		value := "NULL"
 		if a.kept > 1 {
 			value = fmt.Sprintf("sluice_rows.c%d", i)
@@ -88,7 +95,7 @@ func (a *Answer) SQL(cat *catalog.Catalog, count int64) (string, error) {
 		if a.Want == routine.WantValue {
 			c.Name = "value"
 		}
-		items = append(items, value+cast+" AS "+sqltext.Quote(c.Name))
+		items = append(items, a.declared(cat, i, value+cast)+" AS "+sqltext.Quote(c.Name))
 	}
 	switch sql := "SELECT " + strings.Join(items, ", "); a.kept {
 	case 0:
@@ -124,6 +131,20 @@ func (a *Answer) misuse(count int64) error {
 	return e
 }
 
+// CheckScript comes before the first of a call's several statements runs.
+func CheckScript(want routine.Want, sql string) error {
+	if _, err := sqltext.Parse(sql); err != nil {
+		return err
+	}
+	switch want {
+	case routine.WantCount, routine.WantStrict, routine.WantExecuted:
+		return nil
+	case routine.WantReturned:
+		return sqlerr.Unsupported("Give each its own EXECUTE.", "across shards, RETURN QUERY takes one statement")
+	}
+	return sqlerr.New("42P11", "cannot open multi-query plan as cursor")
+}
+
 func countOnly(count int64) string {
 	if count == 1 {
 		return "SELECT"
@@ -131,8 +152,9 @@ func countOnly(count int64) string {
 	return fmt.Sprintf("SELECT FROM pg_catalog.generate_series(1, %d)", count)
 }
 
+const voidOID = 2278
+
 func castTo(cat *catalog.Catalog, oid uint32) (string, error) {
-	const voidOID = 2278
 	name := cat.TypeName(oid)
 	if oid == voidOID {
 		name.Name = "void"

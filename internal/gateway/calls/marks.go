@@ -98,11 +98,9 @@ func (m *Marks) Fail(cause error) (*sqlerr.Error, error) {
 
 // catchable is false for the errors that one PostgreSQL might not have given, which a handler would hide.
 func catchable(e *sqlerr.Error) bool {
-	const outOfMemory, undefinedInSession = "53200", "55000"
-	own := []string{
-		sqlerr.CodeRestart, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, sqlerr.CodeUnsupported, sqlerr.CodeLimit,
-		sqlerr.CodeCanceled, sqlerr.CodeCrashed, sqlerr.CodeInternal, outOfMemory,
-	}
+	const undefinedInSession = "55000"
+	// The classes of connections, features, rollbacks, resources, limits, cancels and crashes, the system, and internal errors.
+	own := slices.ContainsFunc([]string{"08", "0A", "40", "53", "54", "57", "58", "XX"}, func(class string) bool { return strings.HasPrefix(e.Code, class) })
 	lacksDraw := e.Code == undefinedInSession && strings.HasSuffix(e.Message, "not yet defined in this session")
-	return !slices.Contains(own, e.Code) && !lacksDraw && (e.Code != "P0004" || e.SchemaName != "sluice")
+	return !own && !lacksDraw && (e.Code != "P0004" || e.SchemaName != "sluice")
 }

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -76,6 +77,9 @@ const selectTemporaryCode = `WITH tables AS (SELECT oid FROM pg_catalog.pg_class
 		pg_catalog.concat('SELECT ', (SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(expression, owner), ', ') FROM parts),
 			(SELECT '; SELECT nextval(NULL)' FROM pg_catalog.pg_attribute WHERE attrelid IN (TABLE tables) AND attidentity <> '' LIMIT 1))`
 
+var errTemporaryDefinition = sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.",
+	"this definition of a temporary table is not supported")
+
 // defineTemporary runs a definition, unless it needs what only the schema's own tables are checked or rewritten for.
 func (c *change) defineTemporary(s shardwire.Statement) error {
 	needsOtherShards := func(sql string) bool { return c.before.Analyze(sql).Reach > catalog.ShardZero }
@@ -85,11 +89,12 @@ func (c *change) defineTemporary(s shardwire.Statement) error {
 			return slices.ContainsFunc(like.Columns, func(column catalog.Column) bool { return needsOtherShards(column.Default) })
 		}
 		_, function := tree.Name(n.GetFuncCall().GetFuncname())
+		arguments := strings.TrimPrefix(strings.Repeat(", NULL", len(n.GetFuncCall().GetArgs())), ", ")
 		subtype := n.GetAlterTableCmd().GetSubtype()
-		return function != "" && needsOtherShards(sqltext.Quote(function)+"()") || subtype == pg.AlterTableType_AT_AddInherit ||
+		return function != "" && needsOtherShards(sqltext.Quote(function)+"("+arguments+")") || subtype == pg.AlterTableType_AT_AddInherit ||
 			n.GetSqlvalueFunction() != nil && n.GetSqlvalueFunction().Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
 	}) {
-		return sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.", "this definition of a temporary table is not supported")
+		return errTemporaryDefinition
 	}
 	collations, code := sql(refuseCollations), sql(selectTemporaryCode)
 	s.Access, collations.Access, code.Access = OnTemporary, OnTemporary, OnTemporary
@@ -100,6 +105,9 @@ func (c *change) defineTemporary(s shardwire.Statement) error {
 	replies, err := c.send(first, s, collations, code)
 	if err != nil {
 		return err
+	}
+	if needsOtherShards(replies[2][0].row()[1]) {
+		return errTemporaryDefinition
 	}
 	c.messages, c.tag = append(c.messages, replies[0][0].messages...), replies[0][0].tag
 	c.noteTemporaryCode(replies[2][0].row())

@@ -19,14 +19,37 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // MaxCallDepth is how deep calls may nest.
 const MaxCallDepth = 32
 
-// serve runs a statement that part i has called for, as a client's would be, and returns the answer.
+// serve runs what part i has called for, and returns the answer. The text of EXECUTE may have any number of statements, and the last answers.
 func (c *calling) serve(i int) (answer string, err error) {
-	r, call := c.run, &c.stops[i].Call
+	call := c.stops[i].Call
+	script, want := sqltext.Split(call.SQL), routine.Want(call.Want)
+	if script.Empty() {
+		return (&calls.Answer{Want: want}).SQL(c.run.env.Catalog, 0)
+	}
+	if script.Rest().Empty() {
+		return c.serveOne(i, &call)
+	}
+	if err := calls.CheckScript(want, call.SQL); err != nil {
+		return "", withoutPosition(err)
+	}
+	for ; err == nil && !script.Empty(); script = script.Rest() {
+		if call.SQL, call.Want = script.First.Text, string(routine.WantCount); script.Rest().Empty() {
+			call.Want = string(want)
+		}
+		answer, err = c.serveOne(i, &call)
+	}
+	return answer, err
+}
+
+// serveOne runs a statement as a client's would be.
+func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err error) {
+	r := c.run
 	if r.env.depth == MaxCallDepth {
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
@@ -48,7 +71,7 @@ func (c *calling) serve(i int) (answer string, err error) {
 }
 
 func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement, q *plan.Query, err error) {
-	path := env.Catalog.Path(call.Role, env.caller.Caller.Get("search_path"))
+	path := env.callersPath()
 	sql := routine.ExpandRows(call.SQL, len(call.Types), func(n int) []string {
 		return cmp.Or(env.Catalog.TypeByOID(env.Catalog.BaseType(call.Types[n])), &catalog.Type{}).FieldNames
 	})
@@ -56,6 +79,14 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 		return s, nil, err
 	}
 	q, ok := s.Plan.Statement.(*plan.Query)
+	if want := routine.Want(call.Want); ok && want == routine.WantInto && q.Locking > 1 {
+		if first := plan.FirstToLock(sql); first != "" {
+			if s.Plan, err = x.called.Plan(env.Context, env.Catalog, path, first); err != nil {
+				return s, nil, err
+			}
+			q, ok = s.Plan.Statement.(*plan.Query)
+		}
+	}
 	if !ok || q.Sets != nil || q.SetsConstraints || q.Command == "SET CONSTRAINTS" || q.Command == "COPY" {
 		return s, nil, sqlerr.Unsupported("Send it from the client.", "stored code that uses other shards cannot run this statement: %.80s", call.SQL)
 	}
@@ -87,7 +118,7 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 
 // check refuses what would not see, or do, what it would on one PostgreSQL.
 func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
-	switch want := routine.Want(call.Want); {
+	switch {
 	case call.Steady && (q.Command != "SELECT" || q.WritesInWith):
 		return sqlerr.New(sqlerr.CodeUnsupported, "%s is not allowed in a non-volatile function", q.Command)
 	case call.Steady && q.Access.NoCode() && q.Access.Locks != "":
@@ -95,11 +126,29 @@ func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
 	case call.Steady && c.mayHaveWritten(q, true):
 		return sqlerr.Unsupported("Declare the function VOLATILE, or call it in a statement of its own.",
 			"across shards, a STABLE function cannot read a table that its statement writes")
-	case want == routine.WantCursor && q.Fetching > plan.RunsAtOnce, want == routine.WantLoop && q.Fetching == plan.RunsForEachRow:
-		return sqlerr.Unsupported("Call the function in the loop's body, or after FETCH. If it only reads, declare it STABLE.",
-			"across shards, the query of this loop or cursor would run its volatile function too early")
 	}
 	return nil
+}
+
+// postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
+func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {
+	forEachRow := q.Fetching == plan.RunsForEachRow
+	switch {
+	case want == routine.WantInto || want == routine.WantFirst: // readCalled refuses it if it has a second row
+		if forEachRow && leavesTraces(q) && q.Locking > 1 {
+			p = q.Postpone()
+		}
+		return p, nil
+	case want == routine.WantCursor && q.Fetching > plan.RunsAtOnce, (want == routine.WantLoop || want == routine.WantEach) && forEachRow:
+		p = q.Postpone()
+	case want != routine.WantUnfetched || !forEachRow:
+		return nil, nil
+	}
+	if p == nil {
+		err = sqlerr.Unsupported("Call the function in the loop's body, or after FETCH. If it only reads, declare it STABLE.",
+			"across shards, the query of this loop or cursor would run its volatile function too early")
+	}
+	return p, err
 }
 
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
@@ -126,7 +175,7 @@ func (c *calling) mayHaveWritten(q *plan.Query, byCalls bool) bool {
 	return slices.ContainsFunc(q.Reached, func(oid uint32) bool { return written.Meets(c.run.env.Catalog.Roots(oid)) })
 }
 
-func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan.Query) (string, error) {
+func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan.Query) (sql string, err error) {
 	unnest, err := env.nesting.Nest(call.Steady)
 	if err != nil {
 		return "", err
@@ -134,26 +183,59 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	defer unnest()
 	r := c.run
 	defer r.release(r.gathered)
-	shape, err := r.x.shape(env, s.Plan, s.ParamTypes)
+	answer, err := r.x.expectAnswer(env, call, s, q)
 	if err != nil {
 		return "", err
 	}
-	answer := calls.Answer{Want: routine.Want(call.Want), Command: q.Command, HasRows: shape.Row != nil, Columns: shape.Columns}
-	if q.Command == "CALL" {
-		if err := answer.ExpectOutputs(env.Catalog, env.Catalog.Path(call.Role, env.caller.Caller.Get("search_path")), call.SQL); err != nil {
-			return "", err
-		}
-	}
-	if err := env.checkSpelling(&answer); err != nil {
+	late, err := postponed(answer.Want, q)
+	if err != nil {
 		return "", err
 	}
-	if answer.NeedsDeclarations() {
-		if answer.Declarations, err = r.x.declarations(env, s, shape); err != nil {
+	rows, early := answer, *call
+	if late != nil {
+		early.SQL = late.Rows
+		if s.Plan, err = r.x.called.Plan(env.Context, env.Catalog, env.callersPath(), early.SQL); err != nil {
+			return "", err
+		}
+		q = s.Plan.Statement.(*plan.Query)
+		if rows, err = r.x.expectAnswer(env, &early, s, q); err != nil {
 			return "", err
 		}
 	}
+	if sql, err = c.fill(env, s, q, rows); err == nil && late != nil {
+		sql, err = answer.PostponedSQL(env.Catalog, late, sql)
+	}
+	if answer.Want == routine.WantEach {
+		sql = calls.Counted(sql, rows.Kept())
+	}
+	return sql, err
+}
+
+// expectAnswer returns an answer that has all but its rows.
+func (x *Executor) expectAnswer(env *Env, call *shardwire.Call, s Statement, q *plan.Query) (*calls.Answer, error) {
+	shape, err := x.shape(env, s.Plan, s.ParamTypes)
+	if err != nil {
+		return nil, err
+	}
+	answer := &calls.Answer{Want: routine.Want(call.Want), Command: q.Command, HasRows: shape.Row != nil, Columns: shape.Columns}
+	if q.Command == "CALL" {
+		err = answer.ExpectOutputs(env.Catalog, env.callersPath(), call.SQL)
+	} else if answer.NeedsDeclarations(env.Catalog) {
+		answer.Declarations, err = x.declarations(env, s, shape)
+	}
+	return answer, err
+}
+
+// fill runs a statement, and returns its answer's SQL.
+func (c *calling) fill(env *Env, s Statement, q *plan.Query, answer *calls.Answer) (string, error) {
+	r, digits := c.run, env.Settings.Get("extra_float_digits")
+	formats, err := answer.ChooseFormats(env.Catalog, !writesISO(env.Settings), digits == "0" || strings.HasPrefix(digits, "-"))
+	if err != nil {
+		return "", err
+	}
+	s.Bind = pgwire.AppendFormats(slices.Clip(s.Bind[:len(s.Bind)-len(pgwire.AppendFormats(nil, nil))]), formats)
 	run := r.x.Start(env, []Statement{s}, false)
-	count, err := c.readCalled(run, &answer, q)
+	count, err := c.readCalled(run, answer, q)
 	if r.keyWrites.byCode.Add(q.Access.Writes); run.keyWrites != nil {
 		r.keyWrites.byCode.Add(run.keyWrites.byCode)
 	}
@@ -163,10 +245,15 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	return answer.SQL(env.Catalog, count)
 }
 
+func (e *Env) callersPath() catalog.Path {
+	return e.Catalog.Path(e.caller.Caller.Get("role"), e.caller.Caller.Get("search_path"))
+}
+
 // declarations returns calls.Answer.Declarations, for which a shard is asked once.
 func (x *Executor) declarations(env *Env, s Statement, shape *shape) ([][]byte, error) {
-	if known := shape.declarations.Load(); known != nil {
-		return *known, nil
+	role := env.caller.Caller.Get("role")
+	if known, ok := shape.declarations.Load(role); ok {
+		return known.([][]byte), nil
 	}
 	sql, err := calls.DeclarationsSQL(describedSQL(s.Plan), len(shape.Columns))
 	if err != nil {
@@ -184,21 +271,8 @@ func (x *Executor) declarations(env *Env, s Statement, shape *shape) ([][]byte, 
 			row, _, _ = pgwire.CutValues(nil, m.Body())
 		}
 	}
-	shape.declarations.Store(&row)
+	shape.declarations.Store(role, row)
 	return row, nil
-}
-
-// checkSpelling refuses rows that the code's settings would not let it read back as they were.
-func (e *Env) checkSpelling(answer *calls.Answer) error {
-	digits := e.Settings.Get("extra_float_digits")
-	rounds := digits == "0" || strings.HasPrefix(digits, "-")
-	for _, column := range answer.Columns {
-		if answer.Wants() && (!writesISO(e.Settings) && e.Catalog.HoldsDates(column.Type) ||
-			rounds && e.Catalog.Holds(column.Type, pgtype.Float4OID, pgtype.Float8OID, pgtype.Float4ArrayOID, pgtype.Float8ArrayOID)) {
-			return sqlerr.Unsupported("RESET DateStyle and extra_float_digits.", "stored code cannot get these values from other shards under the present settings")
-		}
-	}
-	return nil
 }
 
 // readCalled returns the count of the statement's tag.
@@ -217,8 +291,7 @@ func (c *calling) readCalled(run *Run, answer *calls.Answer, q *plan.Query) (cou
 			case m.Type() != dataRow:
 			case answer.Wants():
 				row, _, _ = pgwire.CutValues(row[:0], m.Body())
-				answer.Add(row)
-				err = c.run.reserve(len(m))
+				err = cmp.Or(answer.Add(row), c.run.reserve(len(m)))
 			case !answer.Reads() && leavesTraces(q) && q.Locking > 1:
 				err = sqlerr.Unsupported("Use PERFORM, or select one row.", "across shards, a query in stored code would call a writing function for rows that it does not need")
 			}

@@ -26,8 +26,8 @@ type shape struct {
 	program, committedProgram atomic.Pointer[physical.Program]
 	// numbering is the Program for an INSERT whose serial values are drawn ahead. It has no steps if they cannot be.
 	numbering atomic.Pointer[physical.Program]
-	// declarations are those of its columns, for a statement that code has called for.
-	declarations atomic.Pointer[[][]byte]
+	// declarations has those of its columns by role, for a statement that code has called for.
+	declarations sync.Map
 	// granted says of each grantee whether it has the Program's Rights.
 	granted sync.Map
 	// bulky says that the last result passed bulkResult, so the next is likely an export too. large is the same for largeResult.

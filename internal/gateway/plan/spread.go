@@ -75,7 +75,10 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *physical.Program, err error) {
 	defer contain(&err)
 	begin := func() *builder {
-		return &builder{ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{}, acting: map[*physical.Step]bool{}}
+		return &builder{
+			ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{},
+			acting: map[*physical.Step]bool{}, callsWrite: map[*physical.Step]shardwire.Tables{},
+		}
 	}
 	b := begin()
 	program, err := b.build(s, nil)
@@ -83,6 +86,13 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 		earlier := b
 		b = begin()
 		program, err = b.build(s, earlier)
+	}
+	if (err == nil || isRefusal(err)) && b.seenLate != "" {
+		again := begin()
+		again.readsFirst = b.seenLate
+		if early, failure := again.build(s, nil); failure == nil && again.lostRows(again) == nil {
+			b, program, err = again, early, nil
+		}
 	}
 	if b.failure != nil {
 		return nil, b.failure
@@ -118,6 +128,10 @@ type builder struct {
 	rights []physical.Right
 	// acting has the steps that call a writing function.
 	acting map[*physical.Step]bool
+	// callsWrite has the tables that each step's calls may write, and seenLate those that some step has read after they were written.
+	// readsFirst is the seenLate of an earlier builder.
+	callsWrite           map[*physical.Step]shardwire.Tables
+	seenLate, readsFirst shardwire.Tables
 	// rewriting is a reference table whose locked rows a later step writes on every copy.
 	rewriting *catalog.Relation
 	// readsAsOwner says that some step reads a view's table with its owner's rights.
@@ -277,6 +291,9 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) (*physical.Program
 }
 
 func (b *builder) planWhole() (fragment, error) {
+	if b.readsFirst != "" {
+		return b.planReadingFirst()
+	}
 	if locked, _ := b.unnamedLock(); locked != nil && b.locksAlike() {
 		return b.lockEverywhere()
 	}
@@ -384,8 +401,8 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		return nil, err
 	}
 	b.exempt(step, bound, f.byLocks)
-	if slices.ContainsFunc(b.steps, func(earlier *physical.Step) bool { return earlier.Changes.Meets(step.Sees) }) {
-		return nil, ErrSeesOwnWrites
+	if err := b.noteSight(step, t); err != nil {
+		return nil, err
 	}
 	step.Rescans = b.rescanned(bound)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps

@@ -29,7 +29,7 @@ func classify(err error) *core.Failure {
 	switch {
 	case !ok:
 		return lostConnection()
-	case e.Code == "40001" || e.Code == "40P01":
+	case e.Code == "40001" || e.Code == "40P01" || e.Code == "P0004" && e.SchemaName == "sluice" && e.ConstraintName == "restart":
 		return core.Restart(shardwire.Conflict, e.Message)
 	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e) || lostHolder(e):
 		return core.Restart(shardwire.Unavailable, e.Message)

@@ -47,7 +47,7 @@ CREATE FUNCTION total() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(v) FRO
 CREATE FUNCTION logged(x int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (x, 'a'), (x + 1, 'b'); RETURN x; END $$
 CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE plain SET n = n + 1 RETURNING 1'
 CREATE FUNCTION raise_one(x int) RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + 1 WHERE k = x RETURNING 1'
-refused: WITH x AS (SELECT raise_all()) SELECT sum(v) FROM x, t
+WITH x AS (SELECT raise_all()) SELECT sum(v) FROM x, t
 SELECT sum(v) FROM raise_all() x, t
 SELECT sum(v) FROM t WHERE k > (SELECT raise_all())
 SELECT sum(v) FROM run('SELECT raise_all()') x, t
@@ -57,14 +57,14 @@ WITH x AS (SELECT run('SELECT FROM t')) SELECT sum(v) FROM x, t
 SELECT v, raise_all() FROM t WHERE k < 5
 INSERT INTO t (k) VALUES (40 + raise_all())
 SELECT sum(n) FROM bump() x, plain, t
-refused: WITH x AS (SELECT bump()) SELECT sum(n) FROM x, plain, t
+WITH x AS (SELECT bump()) SELECT sum(n) FROM x, plain, t
 SELECT (SELECT sum(k) FROM bump() x, t), (SELECT n FROM plain)
-refused: WITH x AS (SELECT sum(raise_one(k)) FROM t) SELECT sum(v) FROM x, t
+WITH x AS (SELECT sum(raise_one(k)) FROM t) SELECT sum(v) FROM x, t
 SELECT sum(v) FROM t WHERE k > (SELECT sum(raise_all()) FROM t WHERE k < 3)
 refused: WITH x AS (SELECT run('SELECT raise_all()')) SELECT sum(v) FROM x, t
 WITH x AS (SELECT bump(), logged(1)) SELECT sum(v) FROM x, t
-refused: SELECT sum(raise_one(k)), (SELECT sum(v) FROM t) FROM t
-refused: SELECT (SELECT sum(raise_one(k)) FROM t), (SELECT sum(v) FROM t)
+SELECT sum(raise_one(k)), (SELECT sum(v) FROM t) FROM t
+SELECT (SELECT sum(raise_one(k)) FROM t), (SELECT sum(v) FROM t)
 DELETE FROM log RETURNING *
 
 -- PostgreSQL runs a query's functions only as its rows are fetched.
@@ -73,22 +73,22 @@ refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t ORDER BY k 
 refused: DO $$ DECLARE x int; BEGIN FOR x IN EXECUTE 'SELECT logged(k) FROM t' LOOP RETURN; END LOOP; END $$
 refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t LOOP UPDATE plain SET n = n + log_size(); END LOOP; END $$
 refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT log_size() FROM t LOOP PERFORM logged(x); END LOOP; END $$
-refused: DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(k) FROM t'; CLOSE c; END $$
-refused: DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(1)'; CLOSE c; END $$
+DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(k) FROM t'; CLOSE c; END $$
+DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(1)'; CLOSE c; END $$
 DO $$ DECLARE x int; s int := 0; BEGIN FOR x IN SELECT logged(k) FROM t WHERE k < 4 LOOP s := s + x; UPDATE plain SET n = x * 0; END LOOP; END $$
 DO $$ DECLARE x int; BEGIN FOR x IN SELECT k FROM t ORDER BY k LOOP PERFORM logged(x); EXIT WHEN x = 2; END LOOP; END $$
 DO $$ DECLARE x int; BEGIN FOR x IN SELECT log_size() FROM t WHERE k < 4 LOOP EXIT; END LOOP; END $$
 DO $$ DECLARE x int; BEGIN FOR x IN UPDATE t SET v = 0 WHERE k < 4 RETURNING logged(k) LOOP EXIT; END LOOP; END $$
 DO $$ DECLARE x int; BEGIN FOR x IN EXECUTE 'SELECT * FROM logged(9)' LOOP EXIT; END LOOP; END $$
 DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT random(), total() FROM t WHERE k < 3'; CLOSE c; END $$
-refused: DO $$ DECLARE x int; BEGIN SELECT logged(k) INTO x FROM t ORDER BY k; END $$
-refused: DO $$ DECLARE x text; BEGIN SELECT pg_notify('c', k::text) INTO x FROM t; END $$
+DO $$ DECLARE x int; BEGIN SELECT logged(k) INTO x FROM t ORDER BY k; END $$
+DO $$ DECLARE x text; BEGIN SELECT pg_notify('c', k::text) INTO x FROM t; END $$
 DO $$ DECLARE x int; BEGIN SELECT logged(k) INTO x FROM t WHERE k + 0 = 7; END $$
 refused: DO $$ DECLARE x int; BEGIN SELECT k INTO x FROM t WHERE pg_try_advisory_xact_lock(41, k); END $$
 CREATE FUNCTION log_each() RETURNS SETOF int LANGUAGE sql AS 'SELECT logged(k) FROM t ORDER BY k'
-refused: SELECT log_each() LIMIT 1
+SELECT log_each() LIMIT 1
 CREATE FUNCTION sizes(OUT c refcursor) LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT log_size() FROM t; END'
-refused: DO $$ DECLARE c refcursor := sizes(); x int; BEGIN PERFORM logged(1); FETCH c INTO x; END $$
+DO $$ DECLARE c refcursor := sizes(); x int; BEGIN PERFORM logged(1); FETCH c INTO x; END $$
 TABLE log
 
 -- A function that tries to change settings that it may not does not stop the calls of others.

@@ -157,8 +157,8 @@ refused: ALTER TABLE journal ADD CHECK (total() > 0)
 refused: SELECT sluice.call('SELECT 1', 'rows', false, sluice.pack(ROW()), '{}')
 refused: SELECT sluice.attend()
 CREATE FUNCTION raise_all() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE account SET balance = balance + 1; RETURN 1; END $$
-refused: WITH x AS (SELECT raise_all()) SELECT sum(balance) FROM x, account
-refused: DO $$ DECLARE c CURSOR FOR SELECT raise_all() FROM account; BEGIN OPEN c; CLOSE c; END $$
+WITH x AS (SELECT raise_all()) SELECT sum(balance) FROM x, account
+DO $$ DECLARE c CURSOR FOR SELECT raise_all() FROM account; BEGIN OPEN c; CLOSE c; END $$
 WITH x AS (SELECT raise_all()) SELECT * FROM x
 TABLE account
 DROP SCHEMA calling_functions CASCADE

@@ -1,0 +1,60 @@
+-- The functions in a select list run as their rows are fetched: ten at first in a loop, and then fifty at a time.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0)
+CREATE TABLE jobs (id int PRIMARY KEY, name text COLLATE "en-x-icu" DEFAULT 'a', price numeric(6, 2) DEFAULT 1)
+CREATE TABLE log (k int, n serial)
+sluice: SELECT create_distributed_table('jobs', 'id'), create_distributed_table('log', 'k')
+INSERT INTO jobs SELECT generate_series(1, 90)
+CREATE FUNCTION take(job int) RETURNS int LANGUAGE sql AS 'DELETE FROM jobs WHERE id = job RETURNING id'
+CREATE FUNCTION logged(x int) RETURNS positive LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (x), (x + 1); RETURN x; END $$
+CREATE FUNCTION noted(j jobs) RETURNS jobs LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (j.id + 1); RETURN j; END $$
+CREATE FUNCTION mark(x int, name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (x + (name < 'B')::int); END $$
+CREATE FUNCTION log_size() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM log'
+CREATE FUNCTION steady_size(x int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM log'
+CREATE FUNCTION work(most int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; n int := 0; BEGIN
+  FOR job IN SELECT take(id) FROM jobs ORDER BY id DESC LOOP n := n + 1; EXIT WHEN n = most; END LOOP; RETURN job; END $$
+SELECT work(1)
+SELECT count(*) FROM jobs
+SELECT work(11)
+SELECT count(*) FROM jobs
+CREATE FUNCTION first_rows(query text, most int) RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+  FOR r IN EXECUTE query USING most LOOP RETURN NEXT to_json(r); most := most - 1; EXIT WHEN most = 0; END LOOP; END $$
+ordered: SELECT * FROM first_rows('SELECT *, logged(id + $1), price, noted(j), mark(id, name) FROM jobs j ORDER BY 1', 2)
+ordered: SELECT * FROM first_rows('SELECT id % 3, logged(count(*)::int) + sum(id) AS total FROM jobs GROUP BY 1 ORDER BY 1', 1)
+ordered: SELECT * FROM first_rows('SELECT CASE WHEN id > 1 THEN logged(100 / (id - 1)) END, logged((SELECT count(*) FROM log)::int) FROM jobs ORDER BY id', 3)
+ordered: SELECT * FROM first_rows('SELECT log_size(), logged(steady_size(id)::int), logged(1) FROM jobs ORDER BY id LIMIT 15', 12)
+ordered: SELECT * FROM first_rows('SELECT logged(id) FROM jobs WHERE id < 0', 1)
+DELETE FROM log RETURNING k, n
+refused: SELECT * FROM first_rows('SELECT id FROM jobs WHERE logged(id) > 0', 1)
+refused: SELECT * FROM first_rows('SELECT DISTINCT logged(id) FROM jobs', 1)
+refused: SELECT * FROM first_rows('SELECT steady_size(logged(id)) FROM jobs', 1)
+refused: SELECT * FROM first_rows('SELECT logged(id) FROM jobs OFFSET 1', 1)
+
+-- A loop's body and its query's functions see each other's writes, and a handler undoes both.
+CREATE FUNCTION mixed() RETURNS SETOF bigint LANGUAGE plpgsql AS $$ DECLARE x bigint; BEGIN
+  FOR x IN SELECT log_size() FROM jobs WHERE id < 13 LOOP PERFORM logged(1); RETURN NEXT x; END LOOP;
+  BEGIN FOR x IN SELECT logged(12 - id) FROM jobs ORDER BY id LOOP RETURN NEXT x; EXIT WHEN x = 0; END LOOP; EXCEPTION WHEN check_violation THEN RETURN NEXT log_size(); END; END $$
+ordered: SELECT * FROM mixed()
+
+-- Cursors, INTO and SQL functions take one row at a time.
+CREATE FUNCTION fetches() RETURNS SETOF bigint LANGUAGE plpgsql AS $$ DECLARE c refcursor; d CURSOR (low int) FOR SELECT logged(id) FROM jobs WHERE id > low ORDER BY id; x int; BEGIN
+  OPEN c FOR EXECUTE 'SELECT logged(id) FROM jobs ORDER BY id'; OPEN d(4); RETURN NEXT log_size();
+  FETCH c INTO x; RETURN NEXT x; FETCH d INTO x; RETURN NEXT x; MOVE FORWARD 2 IN c; RETURN NEXT log_size(); CLOSE c; CLOSE d;
+  OPEN c FOR SELECT logged(1); CLOSE c;
+  SELECT take(id) INTO x FROM jobs ORDER BY id; RETURN NEXT x; RETURN NEXT log_size(); END $$
+ordered: SELECT * FROM fetches()
+CREATE FUNCTION log_each() RETURNS SETOF int LANGUAGE sql AS 'SELECT logged(id) FROM jobs WHERE id < 9 ORDER BY id'
+CREATE FUNCTION log_first() RETURNS int LANGUAGE sql AS 'SELECT logged(id) FROM jobs ORDER BY id'
+CREATE FUNCTION note_each(most int) RETURNS SETOF jobs LANGUAGE sql AS 'SELECT logged(id), name, price FROM jobs WHERE id < most ORDER BY id'
+SELECT log_each() LIMIT 2
+SELECT log_size()
+ordered: SELECT * FROM log_each()
+SELECT log_first(), (SELECT count(*) FROM note_each(0))
+SELECT * FROM note_each(5)
+DELETE FROM log RETURNING k
+SELECT count(*) FROM jobs
+
+-- PostgreSQL fetches no rows ahead in these loops, and a shard would.
+refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs LOOP EXIT; END LOOP; END $$
+CREATE FUNCTION declared() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN FOR r IN c LOOP EXIT; END LOOP; END $$
+refused: SELECT declared()
+DROP SCHEMA calling_fetches CASCADE
