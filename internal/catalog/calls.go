@@ -53,7 +53,10 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
-	return c.isForcedToCall(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
+	if c.isForcedToCall(f) || f.whole.ReadsEstimates() || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil {
+		return true
+	}
+	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
 		return misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
 	})
 }
@@ -158,6 +161,10 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 	case duplicates != "" || crossings != "": // the gateway checks these keys when a statement ends
 		return false
 	case u.CallsSteadily && f.Volatility == Volatile: // and gives each statement its snapshot
+		return false
+	case site.ReadsEstimates(): // and sums the shards'
+		return false
+	case f.looksUpIDs && at.rows != nil && typing{c, site, f}.castsToObject():
 		return false
 	case c.readsOwnCopy(f, u.Footprint), site.Tables != nil && c.isForcedToCall(f):
 		return false

@@ -112,7 +112,7 @@ type Function struct {
 	chosen bool
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
 	wanted                  string
-	guarded, numbersObjects bool
+	guarded, numbersObjects, looksUpIDs bool
 	mentionsDepth           bool
 	// blind says where it cannot check that.
 	blind string

@@ -127,6 +127,8 @@ func (in installer) define(code string) error {
 		text := code[raw.StmtLocation : raw.StmtLocation+raw.StmtLen]
 		if function := raw.Stmt.GetCreateFunctionStmt(); function != nil {
 			err = in.replace(function, text)
+		} else if view := raw.Stmt.GetViewStmt(); view != nil {
+			err = in.replaceView(view.View, text)
 		} else {
 			err = in.exec(text)
 		}
@@ -155,6 +157,25 @@ func (in installer) replace(function *pg.CreateFunctionStmt, text string) error 
 	}
 	schema, name := function.Funcname[0], function.Funcname[len(function.Funcname)-1]
 	if err := in.exec(retireSQL, schema.GetString_().Sval, name.GetString_().Sval); err != nil {
+		return err
+	}
+	return in.exec(text)
+}
+
+const retireViewSQL = `WITH retired AS (UPDATE pg_class SET relname = 'retired ' || oid WHERE oid = $1::text::regclass RETURNING reltype, relname)
+	UPDATE pg_type SET typname = relname FROM retired WHERE oid = reltype`
+
+// replaceView defines a view. One that is still there is a user's need, and makes way only if it is locked or its columns have changed.
+func (in installer) replaceView(name *pg.RangeVar, text string) error {
+	err := in.exec("SAVEPOINT replacing; SET LOCAL lock_timeout = '100ms'; " + strings.Replace(text, "CREATE VIEW", "CREATE OR REPLACE VIEW", 1) +
+		"; SET LOCAL lock_timeout = '10s'; RELEASE replacing")
+	if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "42P16" && e.Code != "55P03" {
+		return err
+	}
+	if err := in.exec("ROLLBACK TO replacing"); err != nil {
+		return err
+	}
+	if err := in.exec(retireViewSQL, Name{name.Schemaname, name.Relname}.String()); err != nil {
 		return err
 	}
 	return in.exec(text)

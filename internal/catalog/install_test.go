@@ -40,6 +40,15 @@ func TestInstallReplacesWhatAnotherReleaseDefined(t *testing.T) {
 	testcluster.Check(t, catalog.Install(t.Context(), db, site))
 	s.Want(want, objects)
 
+	s.Run(`CREATE VIEW public.mine AS SELECT shard FROM sluice.sizes;
+		CREATE FUNCTION public.counters() RETURNS bigint RETURN (SELECT count(*) FROM sluice.additive_columns);
+		UPDATE sluice.release SET installed = 'another'`)
+	const users = "SELECT pg_get_viewdef('mine'), pg_get_function_sqlbody('counters'::regproc), (TABLE mine)"
+	written := s.Run(users)
+	testcluster.Check(t, catalog.Install(t.Context(), db, site))
+	s.Want(want, objects)
+	s.Want(written, users)
+
 	s.Run("UPDATE sluice.release SET steps = steps || '{9_future.sql}'")
 	if err := catalog.Install(t.Context(), db, site); err == nil || !strings.Contains(err.Error(), "later release") {
 		t.Errorf("a shard of a later release gave %v", err)

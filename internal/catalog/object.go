@@ -42,11 +42,8 @@ func (t typing) anyName(test func(string) bool) bool {
 
 // namesObjects reports whether the code may make an object of a value that it computes.
 func (t typing) namesObjects() bool {
-	isObject := func(oid uint32) bool { return t.HoldsObjects(oid) && !t.isRow(oid) }
-	casts := slices.ContainsFunc(t.code.Casts, func(cast routine.Cast) bool {
-		return slices.ContainsFunc(t.typesNamed(cast.To), isObject) && cast.Operand.GetAConst() == nil && !isOwnID(cast.Operand)
-	})
-	return casts || isObject(t.f.Result) || t.anyName(func(name string) bool {
+	isObject := t.isObjectType
+	return t.castsToObject() || isObject(t.f.Result) || t.anyName(func(name string) bool {
 		return slices.ContainsFunc(t.variable(name, 0), isObject) || slices.ContainsFunc(t.fields()[name], isObject) ||
 			slices.ContainsFunc(t.functionNamed[name], func(f *Function) bool { return slices.ContainsFunc(f.Types, isObject) })
 	})
@@ -109,3 +106,17 @@ func (t typing) takesIDs() bool {
 	return slices.ContainsFunc(t.f.Arguments, func(a Argument) bool { return t.IsID(a.Type) }) &&
 		(t.namesObjects() || t.anyName(func(name string) bool { return t.functionNamed[name] != nil }))
 }
+
+// looksUpIDs reports whether a function reads the system's tables, which give shard 0's ids, and may make an object of one.
+func (t typing) looksUpIDs() bool {
+	return slices.ContainsFunc(t.f.whole.Tables, isSystemTable) && t.namesObjects()
+}
+
+// castsToObject reports whether the code makes an object of a value that it computes, by a cast.
+func (t typing) castsToObject() bool {
+	return slices.ContainsFunc(t.code.Casts, func(cast routine.Cast) bool {
+		return slices.ContainsFunc(t.typesNamed(cast.To), t.isObjectType) && cast.Operand.GetAConst() == nil && !isOwnID(cast.Operand)
+	})
+}
+
+func (t typing) isObjectType(oid uint32) bool { return t.HoldsObjects(oid) && !t.isRow(oid) }

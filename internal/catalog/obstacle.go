@@ -70,6 +70,7 @@ func (c *Catalog) derive() {
 		c.checkUnnamedCalls(r)
 		if r.Kind == Distributed {
 			checkUnique(r)
+			checkHashedEnum(r)
 		}
 		for _, k := range r.ForeignKeys {
 			if x := r.CrossingOf(k.Name); x != nil {
@@ -336,4 +337,14 @@ func (c *Catalog) propagate() (changed bool) {
 		}
 	}
 	return changed
+}
+
+// checkHashedEnum is for tables that a release before 0.5.0 has distributed. A global key's entries are those of one partition.
+func checkHashedEnum(r *Relation) {
+	if r.HashesEnum && r.GlobalKeys != nil {
+		r.obstruct(Obstacle{
+			On: Insert | Update, Reason: fmt.Sprintf("shards hash the enum of %s to different partitions, so they cannot check its key %s", r.Name, r.GlobalKeys[0].Name),
+			Hint: "Copy the rows to a table that is partitioned by a list of the enum's values.",
+		})
+	}
 }

@@ -82,7 +82,7 @@ func (c *Catalog) deriveReach() {
 // deriveValues finds what a function does with times and with objects' ids.
 func (c *Catalog) deriveValues(f *Function) {
 	t := typing{c, f.code, f}
-	f.numbersObjects, f.TakesIDs = t.numbersObjects(), t.takesIDs()
+	f.numbersObjects, f.looksUpIDs, f.TakesIDs = t.numbersObjects(), t.looksUpIDs(), t.takesIDs()
 	if f.BodyLength > 0 && !f.Aggregate {
 		guards := t.guards()
 		f.guarded, f.blind = guards.Any(), t.convertsBlindly()
@@ -161,6 +161,9 @@ func (c *Catalog) functionUsage(f *Function) Usage {
 			return u
 		}
 		u.widen(ShardZero, "")
+	}
+	if f.looksUpIDs && !f.Trigger {
+		u.widen(ShardZero, "") // even if its calls do the looking up
 	}
 	if u.DDL {
 		// This never goes back, or a cycle of calls might not settle.

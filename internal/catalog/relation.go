@@ -56,6 +56,8 @@ type Relation struct {
 	Bounded bool
 	// PartitionKey has the columns that decide a row's partition.
 	PartitionKey []string
+	// HashesEnum says that the hash of an enum does. That is the hash of an OID, which differs between shards.
+	HashesEnum bool
 	// Owner is the role whose rights a view reads its tables with, unless it is security_invoker. A materialized view has one too.
 	// Barrier is security_barrier.
 	Owner   string

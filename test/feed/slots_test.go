@@ -157,3 +157,19 @@ func TestSluiceMovesRowsThatHaveNoIdentity(t *testing.T) {
 		t.Errorf("got %v", all)
 	}
 }
+
+func TestSlotsGoByTheRoleThatCodeRunsAs(t *testing.T) {
+	s := published(t)
+	const drops = "CREATE FUNCTION %s() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN PERFORM sluice.pg_drop_replication_slot(''s''); END'"
+	s.RunEach(createSlot, "CREATE ROLE tenant", "GRANT tenant TO sluice", "CREATE SCHEMA own AUTHORIZATION tenant")
+	defer s.Run("RESET ROLE; DROP SCHEMA own CASCADE; DROP ROLE tenant")
+	s.Run(drops, "own.granted")
+	s.Run("SET ROLE tenant; "+drops, "own.stolen")
+	s.RunEach("CREATE FUNCTION own.advances() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT sluice.pg_replication_slot_advance('s', '1/0')::text$$",
+		"CREATE FUNCTION own.makes() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT sluice.pg_create_logical_replication_slot('0/0', 'x', 'pgoutput')::text$$", "RESET ROLE")
+	s.Fails("42501", "SELECT own.stolen()", "SELECT own.advances()", "SELECT own.makes()")
+	s.Fails("23514", "SELECT sluice.pg_drop_replication_slot('s', 'tenant')")
+	s.Want("s", "SELECT slot_name FROM pg_replication_slots")
+	s.RunEach("SET ROLE tenant", "SELECT own.granted()", "RESET ROLE")
+	s.Want("0", "SELECT count(*) FROM pg_replication_slots")
+}

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -91,4 +92,22 @@ func TestABuiltFunctionFillsAllShardsRowsWithOneTime(t *testing.T) {
 			"ALTER TABLE worded ALTER at TYPE timestamptz USING reading(at)"))
 	s.Want("30", "SELECT count(*) FROM worded WHERE at = now()")
 	s.Run("COMMIT")
+}
+
+func TestANewCheckTestsRowsByTheTransactionsTime(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE DOMAIN moment AS timestamptz", "CREATE TABLE t (k int, at moment)", "SELECT create_distributed_table('t', 'k')")
+	const fill = "BEGIN; INSERT INTO t SELECT generate_series(1, 20), now()"
+	for _, add := range []string{
+		"ALTER TABLE t ADD CHECK (at %s CURRENT_TIMESTAMP)", "ALTER DOMAIN moment ADD CHECK (VALUE %s CURRENT_TIMESTAMP)",
+		"ALTER TABLE t ADD n int CHECK (at %s LOCALTIMESTAMP)", inBlock("ALTER TABLE t ADD CHECK (at %s CURRENT_TIMESTAMP)"),
+		inBlock("EXECUTE $q$ALTER TABLE t ADD CHECK (at %s CURRENT_TIMESTAMP)$q$"), inBlock("EXECUTE $q$ALTER DOMAIN moment ADD CHECK (VALUE %s CURRENT_TIMESTAMP)$q$"),
+	} {
+		s.Run(fill)
+		s.Fails("23514", fmt.Sprintf(add, "<"))
+		s.Run("ROLLBACK; " + fill)
+		s.Run(add, "=")
+		s.Want("1", "SELECT count(*) FROM pg_constraint WHERE connamespace = current_schema()::regnamespace AND pg_get_constraintdef(oid) ~ 'TIMESTAMP' AND pg_get_constraintdef(oid) !~ 'sluice'")
+		s.Run("ROLLBACK")
+	}
 }

@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -45,6 +46,9 @@ func TestABlockLeavesNoSettingByAFunctionThatIsGone(t *testing.T) {
 		sets   = "AS $f$SELECT set_config('app.tenant', '2', false)$f$"
 		use    = "ALTER TABLE lone ALTER y TYPE text USING helper()"
 		drop   = "DROP FUNCTION helper CASCADE"
+
+		twoSided = "CREATE OR REPLACE FUNCTION helper(int, int) RETURNS text LANGUAGE sql RETURN enter()"
+		operator = "CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = helper)"
 	)
 	setter, harmless := fmt.Sprintf(define, "helper", sets), fmt.Sprintf(define, "helper", "RETURN 'x'")
 	s.RunEach("CREATE TABLE everywhere AS SELECT generate_series(1, 30) k", "CREATE TABLE lone AS SELECT min(k) k, '' y FROM everywhere WHERE sluice.shard_of(k) = 1",
@@ -60,6 +64,12 @@ func TestABlockLeavesNoSettingByAFunctionThatIsGone(t *testing.T) {
 		{"", inBlock("CREATE FUNCTION helper(OUT x text) LANGUAGE plpgsql AS 'BEGIN SET app.tenant = 2; x := 1; END'", use, drop)},
 		{"", inBlock("EXECUTE $q$"+setter+"$q$ || ''", use, drop)},
 		{"", inBlock("ALTER TABLE lone ADD CONSTRAINT c CHECK (enter() = '2') NOT VALID", "ALTER TABLE lone VALIDATE CONSTRAINT c", "ALTER TABLE lone DROP CONSTRAINT c")},
+		{twoSided, inBlock(operator, "ALTER TABLE lone ADD CHECK (k ### 1 = '2')", "DROP OPERATOR ### (int, int) CASCADE")},
+		{"CREATE FUNCTION helper(int) RETURNS bytea LANGUAGE sql RETURN enter()::bytea", inBlock("CREATE DOMAIN d AS text CHECK (helper(1) IS NOT NULL)",
+			"ALTER TABLE lone ADD CHECK (y::d IS NOT NULL)", "DROP DOMAIN d CASCADE")},
+		{"CREATE FUNCTION helper(lone) RETURNS text LANGUAGE sql RETURN enter()", inBlock("ALTER TABLE lone ADD CHECK (lone.helper = '2')", drop)},
+		{strings.Replace(twoSided, "enter()", "'2'", 1) + ";" + operator,
+			inBlock(twoSided, "ALTER TABLE lone ADD CHECK (k ### 1 = '2')", "DROP OPERATOR ### (int, int) CASCADE")},
 		{setter, inBlock(use, drop)},
 		{setter, inBlock(use, harmless)},
 	} {

@@ -163,3 +163,30 @@ func TestADumpRestoresARightThatWasPassedOn(t *testing.T) {
 	s.Fails("42501", "SET SESSION AUTHORIZATION stranger", "SET SESSION AUTHORIZATION postgres")
 	s.Want("sluice", "SELECT current_user")
 }
+
+func TestAPartitionedTablesKeyComparesAsItsIndexDoes(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 2}).Session(t, 0)
+	s.RunEach("CREATE EXTENSION citext", "CREATE TABLE users (email citext PRIMARY KEY)", "SELECT create_distributed_table('users', 'email')",
+		`CREATE TABLE sites (name text COLLATE "C" PRIMARY KEY)`, `CREATE TABLE logins (k int, email citext, site varchar COLLATE "POSIX") PARTITION BY RANGE (k)`,
+		"CREATE TABLE rest PARTITION OF logins DEFAULT", "SELECT create_distributed_table('logins', 'k')", "INSERT INTO users VALUES ('info')",
+		"INSERT INTO sites VALUES ('shop')", "INSERT INTO logins VALUES (1, 'Info', 'shop'), (2, 'other', 'Shop')", "SET search_path = ''", "SET check_function_bodies = false")
+	keys := []string{
+		"ALTER TABLE public.logins ADD CONSTRAINT by_user FOREIGN KEY (email) REFERENCES public.users (email)",
+		"ALTER TABLE public.logins ADD CONSTRAINT by_site FOREIGN KEY (site) REFERENCES public.sites (name)",
+	}
+	s.Fails("23503", keys...)
+	s.Run("DELETE FROM public.logins WHERE k = 2")
+	s.RunEach(keys...)
+}
+
+func TestAPublicationGoesToItsOwnerAsInADump(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 2}).Session(t, 0)
+	const rights = "SELECT datacl FROM pg_database WHERE datname = 'sluice'"
+	s.RunEach("CREATE ROLE app", "CREATE ROLE maker", "GRANT app TO sluice, maker", "GRANT maker TO sluice", "GRANT CREATE ON DATABASE sluice TO maker", "CREATE PUBLICATION changes")
+	before := s.Run(rights)
+	s.Run("ALTER PUBLICATION changes OWNER TO app")
+	s.Want("app", "SELECT pubowner::regrole FROM pg_publication")
+	s.Want(before, rights)
+	s.RunEach("SET ROLE maker", "CREATE PUBLICATION own")
+	s.Fails("42501", "ALTER PUBLICATION own OWNER TO app")
+}

@@ -74,3 +74,14 @@ func TestOnlyTheDefaultRoleMakesTheMonitoringRole(t *testing.T) {
 	admin.Run("CREATE ROLE sluice_monitor")
 	s.Run("CREATE ROLE mine")
 }
+
+func TestIdentitiesGoByTheRoleThatCodeRunsAs(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 2}).Session(t, 0)
+	s.RunEach("CREATE ROLE clerk", "GRANT clerk TO sluice", "CREATE SCHEMA own AUTHORIZATION clerk",
+		"CREATE TABLE t (k int GENERATED ALWAYS AS IDENTITY, v int)", "SELECT create_distributed_table('t', 'k')",
+		"CREATE FUNCTION add() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'INSERT INTO t (v) VALUES (1) RETURNING k'", "SET ROLE clerk",
+		"CREATE FUNCTION own.burn() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS $$SELECT sluice.nextval('public.t_k_seq')$$")
+	s.Want("1", "SELECT add()")
+	s.Run("RESET ROLE")
+	s.Fails("42501", "SELECT own.burn()")
+}

@@ -88,3 +88,13 @@ func TestIdleSessionsRenewTheirID(t *testing.T) {
 	}
 	c.Want("committed", "select sluice.transaction_outcome('%s')", first)
 }
+
+func TestCallsKeepToTheLimitOnTokens(t *testing.T) {
+	s := testcluster.Dial(t, restartGateway(t, "--max-statement-tokens=20000"))
+	s.RunEach("CREATE TABLE counted (k int)", "SELECT create_distributed_table('counted', 'k')", "INSERT INTO counted VALUES (1), (2)",
+		`CREATE FUNCTION widest(n int) RETURNS int LANGUAGE plpgsql AS $$
+		BEGIN EXECUTE 'SELECT max(coalesce(k' || repeat(',k', n) || ')) FROM counted' INTO n; RETURN n; END $$`)
+	defer s.Run("DROP FUNCTION widest; DROP TABLE counted")
+	s.Want("2", "SELECT widest(100)")
+	s.Fails("54000", "SELECT widest(40000)")
+}

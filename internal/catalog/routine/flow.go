@@ -204,7 +204,7 @@ func (r flowReader) declaration(i, end int) {
 	if r.is(first, "constant") {
 		first++
 	}
-	declared := r.typeOf(first, min(value, r.find(first, "collate", "not")))
+	declared := r.typeOf(first, min(value, r.find(first, "collate", "not", ";")))
 	r.declare(name, declared)
 	r.expression(Flow{Kind: Default, Targets: []Target{{Path: []string{name}, Declaration: &declared}}}, i, value+1, end)
 }
@@ -300,7 +300,7 @@ func (r flowReader) statement(i, end int) {
 func (r flowReader) loop(i int) (opens int) {
 	targets, after := r.targets(i + 1)
 	in := r.find(after, "in")
-	if opens = r.find(in, "loop"); r.find(in, "..") < opens {
+	if opens = r.find(in, "loop"); r.find(in, "..", "loop") < opens {
 		return opens
 	}
 	r.open(in + 1)

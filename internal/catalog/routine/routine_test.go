@@ -2,9 +2,12 @@ package routine
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -101,4 +104,26 @@ func TestAnyBodyIsSafeToRead(t *testing.T) {
 		plpgsql(body).Rebind(body, "plpgsql")
 		Read(body).Rebind(body, "sql")
 	})
+}
+
+func TestLongBodiesAreReadInLinearTime(t *testing.T) {
+	took := func(n int) time.Duration {
+		least := time.Duration(math.MaxInt64)
+		for range 3 {
+			var declarations, loops strings.Builder
+			for i := range n {
+				fmt.Fprintf(&declarations, "v%d int;", i)
+				loops.WriteString("FOR r IN SELECT LOOP END LOOP;")
+			}
+			var before, after syscall.Rusage // a busy machine lengthens only the time on the clock
+			_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+			plpgsql("DECLARE r record; " + declarations.String() + " BEGIN " + loops.String() + " END")
+			_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+			least = min(least, time.Duration(after.Utime.Nano()-before.Utime.Nano()))
+		}
+		return least
+	}
+	if short, long := took(250), took(4000); long > 80*short {
+		t.Errorf("16 times the body took %v, against %v", long, short)
+	}
 }

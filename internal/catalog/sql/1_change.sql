@@ -5,7 +5,8 @@ BEGIN
   RAISE feature_not_supported USING MESSAGE = message, HINT = hint;
 END $$;
 
--- The role whose rights count, as seen from inside a SECURITY DEFINER function. That of a call's statement comes with the clock.
+-- The role of the gateway's statement, as seen from inside a SECURITY DEFINER function. That of a call's statement comes with the clock.
+-- A function that users' code can call, having no token, must go by a sluice.caller instead.
 CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
   RETURN coalesce(convert_from(decode(nullif(split_part(current_setting('backtrace_functions'), ',', 8), ''), 'hex'), 'UTF8')::name,
     nullif(current_setting('role'), 'none')::name, session_user);

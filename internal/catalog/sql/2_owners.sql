@@ -1,4 +1,4 @@
--- Three things that dumps and restores leave to a superuser in PostgreSQL.
+-- Things that dumps and restores leave to a superuser in PostgreSQL.
 
 -- The default role may let another role read past row security.
 CREATE FUNCTION sluice.set_bypass(role name, bypass boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -47,4 +47,17 @@ BEGIN
   ELSE
     UPDATE pg_namespace SET nspacl = nullif(array_remove(nspacl, loan), acldefault('n', nspowner)) WHERE nspacl[cardinality(nspacl)] = loan;
   END IF;
+END $$;
+
+-- A publication's new owner needs CREATE on the database, which is in no dump. This is lend_schemas for that.
+CREATE FUNCTION sluice.lend_creation(role name, lend boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  borrower oid := (SELECT oid FROM pg_authid WHERE rolname = role);
+  superuser CONSTANT oid := 10;
+  loan aclitem := makeaclitem(borrower, superuser, 'CREATE', false);
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_database SET datacl = CASE WHEN lend THEN datacl || loan ELSE datacl[:cardinality(datacl) - 1] END
+  WHERE datname = current_database() AND CASE WHEN NOT lend THEN datacl[cardinality(datacl)] = loan
+    ELSE has_database_privilege(sluice.actor(), oid, 'CREATE WITH GRANT OPTION') AND NOT has_database_privilege(borrower, oid, 'CREATE') END;
 END $$;

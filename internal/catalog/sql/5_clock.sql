@@ -250,11 +250,11 @@ BEGIN
   RETURN source;
 END $$;
 
--- Does that in an ALTER TABLE that code has built and that may fill rows, as the gateway does in one that it can see.
+-- Does that in an ALTER that code has built and that may fill or check rows, as the gateway does in one that it can see.
 -- The gateway repairs or refuses what any other fills.
 CREATE FUNCTION sluice.wrap_keywords(command text) RETURNS text LANGUAGE sql STRICT
   RETURN CASE WHEN command COLLATE "C" ~* 'current_(time|date)|localtime'
-      AND sluice.masked(command) COLLATE "C" ~* '^\s*alter\s+table\M[^;]*\m(default|using)\M[^;]*(current_(time|date)|localtime)[^;]*;?\s*$'
+      AND sluice.masked(command) COLLATE "C" ~* '^\s*alter\s+(table|domain)\M[^;]*\m(check|default|using)\M[^;]*(current_(time|date)|localtime)[^;]*;?\s*$'
     THEN sluice.with_clock_calls(command, '') ELSE command END;
 
 -- Writes pg_notify for each NOTIFY in a body, as the gateway does in one that it can see.

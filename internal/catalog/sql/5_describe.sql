@@ -110,6 +110,19 @@ BEGIN
       AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = refobjid AND pronamespace = 'pg_catalog'::regnamespace) ORDER BY 1) END;
 END $$;
 
+-- Whether a table's partitions go by the hash of an enum, or of a value with one inside.
+CREATE FUNCTION sluice.hashes_enum(target oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE hashed (type) AS (
+    SELECT atttypid FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid
+    WHERE partrelid = target AND partstrat = 'h' AND attnum = ANY (partattrs)
+    UNION SELECT number[1]::oid FROM pg_partitioned_table, regexp_matches(partexprs::text, 'type(?:id)? (\d+) ', 'g') AS named (number)
+    WHERE partrelid = target AND partstrat = 'h' AND EXISTS (SELECT FROM pg_opclass o JOIN pg_type t ON t.oid = opcintype WHERE o.oid = ANY (partclass) AND typtype = 'p')
+    UNION SELECT part FROM hashed JOIN pg_type t ON t.oid = type, LATERAL (VALUES (typbasetype), (typelem)
+      UNION SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)
+      UNION SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) AS parts (part)
+  ) SELECT EXISTS (SELECT FROM hashed JOIN pg_type t ON t.oid = type WHERE typtype = 'e');
+$$;
+
 CREATE FUNCTION sluice.is_on(options text[], name text) RETURNS boolean LANGUAGE sql IMMUTABLE
   RETURN (SELECT option_value::boolean FROM pg_options_to_table(options) WHERE option_name = name);
 
@@ -153,6 +166,7 @@ BEGIN
     'Bounded', c.relpartbound::text LIKE '% :is_default false %',
     'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
       WHERE c.relkind = 'p' AND (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')),
+    'HashesEnum', CASE WHEN c.relkind = 'p' THEN nullif(sluice.hashes_enum(target), false) END,
     'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),

@@ -212,9 +212,9 @@ BEGIN
   PERFORM sluice.authorize(token), pg_sluice.mute_publications(mute);
 END $$;
 
-CREATE FUNCTION sluice.require_operator(action text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.require_operator(action text, caller name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT pg_catalog.pg_has_role(sluice.actor(), 'sluice'::pg_catalog.name, 'USAGE') THEN
+  IF NOT pg_catalog.pg_has_role(caller, 'sluice'::pg_catalog.name, 'USAGE') THEN
     RAISE insufficient_privilege USING MESSAGE = pg_catalog.format('only a role with the rights of sluice may %s', action);
   END IF;
 END $$;
@@ -222,7 +222,7 @@ END $$;
 -- Does the part of CREATE or ALTER PUBLICATION that takes a superuser. Schemas is a JSON array, or null for all tables.
 CREATE FUNCTION sluice.widen_publication(name name, verb text, schemas jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM sluice.authorize(token), sluice.require_operator('publish all tables, or those of a schema');
+  PERFORM sluice.authorize(token), sluice.require_operator('publish all tables, or those of a schema', sluice.actor());
   IF schemas = 'null' THEN
     UPDATE pg_publication SET puballtables = true WHERE pubname = name;
     -- This has backends read every table's publications again.
@@ -242,7 +242,7 @@ BEGIN
   ELSIF name = 'sluice' THEN
     RAISE insufficient_privilege USING MESSAGE = 'the role sluice always has REPLICATION';
   END IF;
-  PERFORM sluice.require_operator('change the REPLICATION attribute');
+  PERFORM sluice.require_operator('change the REPLICATION attribute', sluice.actor());
   DELETE FROM sluice.role_replicators WHERE role = target;
   INSERT INTO sluice.role_replicators SELECT target WHERE replicates;
 END $$;
@@ -251,7 +251,7 @@ END $$;
 CREATE FUNCTION sluice.guard_replicator(name name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.require_operator('alter another role that has REPLICATION') WHERE name <> sluice.actor();
+  PERFORM sluice.require_operator('alter another role that has REPLICATION', sluice.actor()) WHERE name <> sluice.actor();
 END $$;
 
 -- The gateway puts these in the place of PostgreSQL's, which count Sluice's own tables among all tables.

@@ -82,32 +82,33 @@ SELECT name AS slot_name, 'pgoutput'::name AS plugin, 'logical'::text AS slot_ty
 FROM sluice.feed_slots, pg_database d WHERE datname = current_database();
 GRANT SELECT ON sluice.pg_replication_slots TO PUBLIC;
 
-CREATE FUNCTION pg_sluice.require_replicator() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.require_replicator(caller name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT sluice.replicates(quote_ident(sluice.actor())::regrole) THEN
+  IF NOT sluice.replicates(quote_ident(caller)::regrole) THEN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied to use replication slots', DETAIL = 'Only roles with the REPLICATION attribute may use replication slots.';
   END IF;
 END $$;
 
 -- The gateway finds the first argument by bringing the log up to date.
 CREATE FUNCTION sluice.pg_create_logical_replication_slot(pg_lsn, INOUT slot_name name, plugin name, temporary boolean = false, twophase boolean = false,
-  failover boolean = false, OUT lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
+  failover boolean = false, caller sluice.caller DEFAULT current_user, OUT lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM pg_sluice.require_replicator();
+  PERFORM pg_sluice.require_replicator(caller);
   IF plugin <> 'pgoutput' OR temporary OR twophase THEN
     PERFORM sluice.refuse('this function can only make a lasting slot for pgoutput, without two-phase decoding', 'Use pgoutput, and leave out the other arguments.');
   END IF;
   lsn := pg_sluice.create_slot(slot_name, 0, NULL, NULL);
 END $$;
 
-CREATE FUNCTION sluice.pg_drop_replication_slot(name) RETURNS void STRICT LANGUAGE sql :PRIVILEGED AS $$
-  SELECT pg_sluice.require_replicator();
+CREATE FUNCTION sluice.pg_drop_replication_slot(name, caller sluice.caller DEFAULT current_user) RETURNS void STRICT LANGUAGE sql :PRIVILEGED AS $$
+  SELECT pg_sluice.require_replicator(caller);
   SELECT pg_sluice.drop_slot($1, 0);
 $$;
 
-CREATE FUNCTION sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, OUT end_lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, caller sluice.caller DEFAULT current_user, OUT end_lsn pg_lsn)
+STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM pg_sluice.require_replicator();
+  PERFORM pg_sluice.require_replicator(caller);
   end_lsn := pg_lsn((pg_sluice.sound_slot(slot_name, 0)).confirmed);
   IF upto_lsn < end_lsn THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format('cannot advance replication slot to %s, minimum is %s', upto_lsn, end_lsn);

@@ -1,10 +1,10 @@
 -- While rows are replayed from another server, their triggers have run there already, and their foreign keys have been checked.
 -- This does for all tables and sessions what session_replication_role does for one session. Unique keys are still checked.
-CREATE FUNCTION sluice.suspend_triggers(suspend boolean) RETURNS void LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
+CREATE FUNCTION sluice.suspend_triggers(suspend boolean, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
 DECLARE
   target regclass;
 BEGIN
-  PERFORM sluice.require_operator('suspend triggers');
+  PERFORM sluice.require_operator('suspend triggers', caller);
   IF sluice.changing() IS NULL THEN
     PERFORM sluice.refuse('sluice.suspend_triggers would change one shard alone', 'Call it in a SELECT of its own.');
   END IF;

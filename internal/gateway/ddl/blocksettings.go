@@ -25,7 +25,7 @@ func (c *change) checkCommandSettings() error {
 		statements, _ := sqltext.Parse(done.SQL) // the client's own statement has no text here
 		for _, s := range statements {
 			if plan.DefinitionSets(c.before, path, s.Stmt) != nil || plan.DefinitionSets(c.after, path, s.Stmt) != nil ||
-				code.sets(code.computedBy(done, path, s.Stmt)) {
+				code.sets(slices.Concat(code.computedBy(done, path, s.Stmt), code.unnamed)) {
 				return sqlerr.Unsupported("Run that command as a statement of its own.", "DDL in a block or function cannot run code that changes a setting")
 			}
 			code.add(s.Stmt)
@@ -41,12 +41,17 @@ type interimCode struct {
 	functions map[string][]string
 	// checks have not been run yet, and views may be read by any function.
 	checks, views []string
+	// unnamed has the calls that operators, casts, aggregates and domains make, which no text shows.
+	unnamed []string
 }
 
 func (k *interimCode) add(statement *pg.Node) {
 	tree.Each(statement, func(f *pg.CreateFunctionStmt) {
 		_, name := tree.Name(f.Funcname)
 		k.functions[name] = append(k.functions[name], callsIn(f)...)
+		if slices.ContainsFunc(k.before.Functions(k.before.SchemasWith(name), "", name), func(old *catalog.Function) bool { return old.Implicit }) {
+			k.unnamed = append(k.unnamed, callOf(name))
+		}
 		for _, option := range f.Options {
 			for _, body := range option.GetDefElem().GetArg().GetList().GetItems() {
 				k.functions[name] = append(k.functions[name], body.GetString_().GetSval())
@@ -57,6 +62,10 @@ func (k *interimCode) add(statement *pg.Node) {
 		_, was := tree.Name(rename.Object.GetObjectWithArgs().Objname)
 		k.functions[rename.Newname] = append(k.functions[rename.Newname], callOf(was))
 	}
+	if statement.GetDefineStmt() != nil || statement.GetCreateCastStmt() != nil || statement.GetCreateOpClassStmt() != nil || statement.GetCreateRangeStmt() != nil {
+		tree.Each(statement, func(name *pg.String) { k.unnamed = append(k.unnamed, callOf(name.Sval)) })
+	}
+	k.unnamed = slices.Concat(k.unnamed, callsIn(statement.GetCreateDomainStmt()), callsIn(statement.GetAlterDomainStmt()))
 	tree.Each(statement, func(view *pg.ViewStmt) { k.views = append(k.views, callsIn(view)...) })
 	tree.Each(statement, func(check *pg.Constraint) {
 		if check.SkipValidation {
@@ -71,6 +80,17 @@ func callsIn(m proto.Message) (texts []string) {
 	tree.Each(m, func(call *pg.FuncCall) {
 		_, name := tree.Name(call.Funcname)
 		texts = append(texts, callOf(name))
+	})
+	// A field of a row may be a function of that row.
+	tree.Each(m, func(column *pg.ColumnRef) {
+		if table, name := tree.Name(column.Fields); table != "" {
+			texts = append(texts, callOf(name))
+		}
+	})
+	tree.Each(m, func(fields *pg.A_Indirection) {
+		for _, field := range fields.Indirection {
+			texts = append(texts, callOf(field.GetString_().GetSval()))
+		}
 	})
 	return texts
 }

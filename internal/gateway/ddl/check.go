@@ -114,6 +114,9 @@ func (c *change) checkPlacement(old, r *catalog.Relation) error {
 				"%s must be placed in the same way as its parent %s", r.Name, parent.Name)
 		}
 	}
+	if r.HashesEnum && r.Spread() && (old == nil || !old.Spread() || !old.HashesEnum) {
+		return sqlerr.Unsupported("Partition it by a list of the enum's values.", "table %s must stay plain, because each shard would hash its enum to other partitions", r.Name)
+	}
 	if r.Kind != catalog.Distributed {
 		return nil
 	}

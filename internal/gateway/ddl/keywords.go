@@ -18,14 +18,14 @@ import (
 )
 
 // CURRENT_TIMESTAMP and its kin read a shard's own clock until they are wrapped in a call that gives the transaction's time.
-// A shard wraps them in what a statement has stored. That is too late for the rows that the statement fills.
+// A shard wraps them in what a statement has stored. That is too late for the rows that the statement fills or checks.
 
 var keywordTypes = map[string]uint32{
 	"current_timestamp": pgtype.TimestamptzOID, "current_date": pgtype.DateOID, "current_time": pgtype.TimetzOID,
 	"localtime": pgtype.TimeOID, "localtimestamp": pgtype.TimestampOID,
 }
 
-// bindFills writes that call out in an ALTER TABLE that fills rows, or in those of a block. The shards then hide it as they do their own.
+// bindFills writes that call out in an ALTER that fills or checks rows, or in those of a block. The shards then hide it as they do their own.
 func (c *change) bindFills() error {
 	text := c.SQL
 	if do := c.Tree.GetDoStmt(); do != nil {
@@ -33,7 +33,7 @@ func (c *change) bindFills() error {
 		if bound := wrapKeywords(source); bound != source {
 			text = "DO " + sqltext.Literal(bound)
 		}
-	} else if c.mayFill() {
+	} else if c.Tree.GetAlterTableStmt() != nil || c.Tree.GetAlterDomainStmt() != nil {
 		text = wrapKeywords(text)
 	}
 	if text == c.SQL {
@@ -47,7 +47,7 @@ func (c *change) bindFills() error {
 	return nil
 }
 
-// wrapKeywords wraps those of each ALTER TABLE that fills rows by them, so that its checks see the same time too.
+// wrapKeywords wraps all of those in each ALTER TABLE or ALTER DOMAIN that fills or checks rows by any.
 func wrapKeywords(source string) string {
 	words, _ := routine.Words(source) // PostgreSQL will report what cannot be read
 	at := func(i int) routine.Word { return routine.At(words, i) }
@@ -57,7 +57,7 @@ func wrapKeywords(source string) string {
 		switch {
 		case w.Is(";"):
 			fills = false
-		case w.Is("alter") && at(i+1).Is("table"):
+		case w.Is("alter") && (at(i+1).Is("table") || at(i+1).Is("domain")):
 			fills = fillsByClock(words[i:])
 		case fills && w.Keyword && keywordTypes[w.Text] != 0 && !at(i-1).Is("as") && !at(i-1).Is("name"):
 			digits, end, argument := -1, w.End, ""
@@ -136,7 +136,7 @@ func lengthOfText(words []routine.Word) int {
 	return 0
 }
 
-// fillsByClock reports whether the ALTER TABLE that starts with these words has such a keyword in a new column's default, or after USING.
+// fillsByClock reports whether the ALTER that starts with these words has such a keyword in a check, in a new column's default, or after USING.
 func fillsByClock(words []routine.Word) bool {
 	computes := false
 	for i, w := range words {
@@ -144,7 +144,7 @@ func fillsByClock(words []routine.Word) bool {
 		case w.Is(";"):
 			return false
 		case w.Is("default") || w.Is("using") || w.Is("check"):
-			computes = !w.Is("check") && !routine.At(words, i-1).Is("set")
+			computes = !routine.At(words, i-1).Is("set")
 		case computes && w.Keyword && keywordTypes[w.Text] != 0:
 			return true
 		}

@@ -15,7 +15,11 @@ import (
 // withHelp returns the client's statement, with whatever stands in for the superuser that a dump or restore would need.
 func (c *change) withHelp() (statements []shardwire.Statement, own int, err error) {
 	if owner := c.newOwner(); owner != "" {
-		return []shardwire.Statement{privileged("lend_schemas", owner, "true"), c.own(), privileged("lend_schemas", owner, "false")}, 1, nil
+		lend := "lend_schemas"
+		if c.Tree.GetAlterOwnerStmt().GetObjectType() == pg.ObjectType_OBJECT_PUBLICATION {
+			lend = "lend_creation"
+		}
+		return []shardwire.Statement{privileged(lend, owner, "true"), c.own(), privileged(lend, owner, "false")}, 1, nil
 	}
 	create, alter := c.Tree.GetCreateRoleStmt(), c.Tree.GetAlterRoleStmt()
 	options := slices.Concat(create.GetOptions(), alter.GetOptions())
@@ -65,7 +69,7 @@ func withoutDefaultRole(options []*pg.Node) (others []*pg.Node, found bool) {
 	return others, found
 }
 
-// newOwner returns the role to which the statement gives an object that lies in a schema.
+// newOwner returns the role to which the statement gives an object other than a schema.
 func (c *change) newOwner() string {
 	if cmds := c.commands(pg.AlterTableType_AT_ChangeOwner); cmds != nil {
 		return cmds[0].Newowner.GetRolename()

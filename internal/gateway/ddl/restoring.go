@@ -99,12 +99,15 @@ func (c *change) addPartitionedPendingKey() error {
 		}
 		statements = append(statements, sql(text), privileged("trust_key", r.QualifiedName(), key.Conname))
 	}
-	violations := violationsOf(key, table, c.relation(key.Pktable))
 	statements, c.answered = append(statements, c.own()), len(statements)
 	if err := c.apply(single, statements, statements); err != nil {
 		return err
 	}
-	messages, err := c.Query(c.after, "", violations)
+	equalities, err := c.ask(sql(equalitiesSQL, table.QualifiedName(), key.Conname))
+	if err != nil {
+		return err
+	}
+	messages, err := c.Query(c.after, "", violationsOf(key, equalities.value(), table, c.relation(key.Pktable)))
 	if rows, _ := pgwire.Rows(messages); err != nil || len(rows) == 0 {
 		return tidy(err, false)
 	}
@@ -120,12 +123,18 @@ func (c *change) descends(r, ancestor *catalog.Relation) bool {
 	return r != nil
 }
 
+// equalitiesSQL gives the test by which a key matches the parent p with the child c. It has the key's own operators, whatever the search path.
+const equalitiesSQL = `SELECT pg_catalog.string_agg(pg_catalog.format('p.%I OPERATOR(%s.%s) c.%I%s', p.attname, oprnamespace::pg_catalog.regnamespace, oprname, c.attname,
+		CASE WHEN p.attcollation NOT IN (0, c.attcollation) THEN ' COLLATE ' || p.attcollation::pg_catalog.regcollation END), ' AND ')
+	FROM pg_catalog.pg_constraint, ROWS FROM (pg_catalog.unnest(confkey), pg_catalog.unnest(conkey), pg_catalog.unnest(conpfeqop)) k (parent, child, equality),
+		pg_catalog.pg_attribute p, pg_catalog.pg_attribute c, pg_catalog.pg_operator o
+	WHERE conrelid = $1::pg_catalog.regclass AND conname = $2 AND (p.attrelid, p.attnum, c.attrelid, c.attnum, o.oid) = (confrelid, parent, conrelid, child, equality)`
+
 // violationsOf returns a query that gives a row if any of the child's breaks the key.
-func violationsOf(key *pg.Constraint, child, parent *catalog.Relation) string {
-	var given, equal []string
-	for i, name := range tree.Strings(key.FkAttrs) {
+func violationsOf(key *pg.Constraint, equal string, child, parent *catalog.Relation) string {
+	var given []string
+	for _, name := range tree.Strings(key.FkAttrs) {
 		given = append(given, "c."+sqltext.Quote(name))
-		equal = append(equal, fmt.Sprintf("p.%s = %s", sqltext.Quote(key.PkAttrs[i].GetString_().GetSval()), given[i]))
 	}
 	needsParent, only := "pg_catalog.num_nulls(%s) = 0", "ONLY "
 	if key.FkMatchtype == "f" {
@@ -135,5 +144,5 @@ func violationsOf(key *pg.Constraint, child, parent *catalog.Relation) string {
 		only = ""
 	}
 	return fmt.Sprintf("SELECT 1 FROM %s c WHERE "+needsParent+" AND NOT EXISTS (SELECT FROM %s%s p WHERE %s) LIMIT 1",
-		child.QualifiedName(), strings.Join(given, ", "), only, parent.QualifiedName(), strings.Join(equal, " AND "))
+		child.QualifiedName(), strings.Join(given, ", "), only, parent.QualifiedName(), equal)
 }

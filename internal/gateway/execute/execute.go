@@ -46,8 +46,10 @@ type Executor struct {
 	called plan.Cache
 }
 
-// New returns an Executor.
-func New(cluster *shards.Cluster) *Executor { return &Executor{cluster: cluster} }
+// New returns an Executor. A statement that stored code calls for may have maxTokens.
+func New(cluster *shards.Cluster, maxTokens int) *Executor {
+	return &Executor{cluster: cluster, called: plan.Cache{MaxTokens: maxTokens}}
+}
 
 // Env is a session as statements see it. Keep one for the session's life, and update its fields.
 type Env struct {

@@ -7,15 +7,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-// Estimates is the view that has the sums of the shards' sluice.estimates().
+// Estimates is the view that has the sums of the shards' sluice.estimates(). The rows themselves stay, since shard 0's planner goes by them.
 const Estimates = "pg_class"
-
-// estimateTypes has the columns of pg_class that are summed over the shards. The rows themselves stay, since shard 0's planner goes by them.
-var estimateTypes = map[string]string{"reltuples": "float4", "relpages": "int4", "relallvisible": "int4"}
 
 func columnName(n *pg.Node) string {
 	_, name := tree.Name(n.GetColumnRef().GetFields())
@@ -81,13 +79,13 @@ func (a *analysis) sumEstimatesIn(statement proto.Message, q *pg.SelectStmt) boo
 	}
 	for _, e := range estimates {
 		name, shards := columnName(e.node), a.param(physical.Arg{Source: physical.FromView, View: Estimates})
-		e.node.Node = tree.Expr("COALESCE(sluice.total_estimate($1, '"+name+"', $2::pg_catalog.jsonb)::pg_catalog."+estimateTypes[name]+", $3)",
+		e.node.Node = tree.Expr("COALESCE(sluice.total_estimate($1, '"+name+"', $2::pg_catalog.jsonb)::pg_catalog."+routine.EstimateTypes[name]+", $3)",
 			tree.Ref(e.table, "oid"), shards, tree.Detach(e.node)).Node
 	}
 	return estimates != nil
 }
 
-func isEstimate(n *pg.Node) bool { return estimateTypes[columnName(n)] != "" }
+func isEstimate(n *pg.Node) bool { return routine.EstimateTypes[columnName(n)] != "" }
 
 // groupsByEstimate takes any GROUP BY for that, unless it has the table's key.
 func groupsByEstimate(q *pg.SelectStmt) bool {

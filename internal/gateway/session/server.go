@@ -134,7 +134,8 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	}
 	config.Limits.Sessions = sessions
 	srv := &Server{
-		config: config, executor: execute.New(config.Shards), ddl: ddl.NewRunner(config.Txns), locks: advisory.NewKeeper(config.Txns),
+		config: config, executor: execute.New(config.Shards, config.Limits.StatementTokens), ddl: ddl.NewRunner(config.Txns),
+		locks:    advisory.NewKeeper(config.Txns),
 		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
 		feed:     feed.New(feed.Config{Txns: config.Txns, Shards: config.Shards, Oracle: config.Oracle, Limit: config.SlotLag}),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},

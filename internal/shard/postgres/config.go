@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,35 +75,6 @@ var fixed = map[string]string{
 	"log_min_messages":             "warning",
 	"log_error_verbosity":          "verbose",
 	"log_line_prefix":              "%p|%b|",
-}
-
-// reserved matches the other settings that operators may not touch: those that
-// the node computes, and those that hide damage, or change what a snapshot sees or how a gateway must read text.
-var reserved = regexp.MustCompile(`^(include.*|primary_.*|synchronous_.*|recovery_(target.*|end_command|min_apply_delay)|` +
-	`restore_command|promote_trigger_file|ssl.*|unix_socket_.*|(config|ident|external_pid)_file|data_directory|` +
-	`listen_addresses|port|max_connections|max_prepared_transactions|wal_log_hints|wal_receiver_create_temp_slot|` +
-	`zero_damaged_pages|ignore_.*|allow_.*|old_snapshot_threshold|session_replication_role|` +
-	`standard_conforming_strings|array_nulls|transform_null_equals|exit_on_error|extra_float_digits|client_encoding|` +
-	`default_transaction_.*|(statement|transaction|lock|idle_.*)_timeout)$`)
-
-var settingForm = regexp.MustCompile(`^\s*([A-Za-z_][A-Za-z0-9_.]*)\s*=([^\x00\r\n]*)$`)
-
-// ParseSettings reads an operator's "name=value" settings, and refuses those that Sluice must control.
-func ParseSettings(settings []string) (map[string]string, error) {
-	parsed := map[string]string{}
-	for _, setting := range settings {
-		match := settingForm.FindStringSubmatch(setting)
-		if match == nil {
-			return nil, fmt.Errorf("PostgreSQL setting %q is not of the form name=value", setting)
-		}
-		name := strings.ToLower(match[1])
-		value := strings.TrimSpace(match[2])
-		if wanted, isFixed := fixed[name]; isFixed && value != wanted || reserved.MatchString(name) {
-			return nil, fmt.Errorf("PostgreSQL setting %s cannot be changed: Sluice's guarantees depend on it", name)
-		}
-		parsed[name] = value
-	}
-	return parsed, nil
 }
 
 // Upstream is a primary, and the way in which a standby may stream from it.

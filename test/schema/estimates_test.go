@@ -1,0 +1,34 @@
+package schema_test
+
+import "testing"
+
+func TestCodeGetsTheEstimatesOfAllShards(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE t AS SELECT generate_series(1, 3000) k", "SELECT create_distributed_table('t', 'k')", "ANALYZE t",
+		"CREATE FUNCTION fixed() RETURNS real LANGUAGE sql AS $$SELECT reltuples FROM pg_class WHERE oid = 't'::regclass$$",
+		`CREATE FUNCTION named(text) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+		DECLARE n bigint; BEGIN SELECT reltuples INTO n FROM pg_class WHERE oid = to_regclass($1); RETURN n; END $$`,
+		"CREATE FUNCTION given(r regclass) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT reltuples FROM pg_class WHERE oid = r); END'",
+		"CREATE FUNCTION by_id(oid) RETURNS real LANGUAGE sql STABLE AS 'SELECT reltuples FROM pg_class WHERE oid = $1'",
+		`CREATE FUNCTION listed() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE c record; BEGIN
+		FOR c IN SELECT oid, reltuples FROM pg_class WHERE relnamespace = current_schema()::regnamespace LOOP RETURN NEXT c.oid::regclass || ' ' || c.reltuples; END LOOP; END $$`)
+	for _, call := range []string{"fixed()", "named('t')", "given('t')", "by_id('t'::regclass)", "by_id(oid) FROM pg_class WHERE oid = 't'::regclass", "named('t') FROM t WHERE k = 7"} {
+		s.Want("3000", "SELECT %s", call)
+	}
+	s.Want("t 3000", "SELECT listed()")
+}
+
+func TestCodeThatCallsNamesTheObjectsThatItLooksUp(t *testing.T) {
+	s := begin(t)
+	s.Run("BEGIN; CREATE TEMP TABLE skew (n int) ON COMMIT DROP; COMMIT")
+	s.RunEach("CREATE TABLE t (k int, seen text)", "CREATE TABLE tally (n int)", "SELECT create_distributed_table('t', 'k'), create_distributed_table('tally', 'n')",
+		`CREATE FUNCTION named() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c record; r regclass; BEGIN
+		PERFORM count(*) FROM tally; SELECT oid INTO c FROM pg_class WHERE oid = 't'::regclass; r := c.oid; RETURN c.oid::regclass || ' ' || r; END $$`,
+		`CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE c record; BEGIN
+		SELECT oid INTO c FROM pg_class WHERE oid = 'tally'::regclass; NEW.seen := c.oid::regclass; RETURN NEW; END $$`,
+		"CREATE TRIGGER see BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION see()", "INSERT INTO t SELECT generate_series(1, 12)")
+	s.Want("tally|t t", "SELECT DISTINCT seen, named() FROM t")
+	for range 8 {
+		s.Want("t t", "SELECT named()")
+	}
+}
