@@ -20,4 +20,4 @@ None for blocks that worked.
 
 ## Test
 
-Four cases in `TestABlockLeavesNoSettingByAFunctionThatIsGone`, in `test/schema`.
+Four cases in `TestABlockLeavesNoSettingByAFunctionThatIsGone`, in `test/schema`. At first they passed without the fix: the test asked for the setting inside an aggregate, which one shard computed for all rows. It now groups by it.

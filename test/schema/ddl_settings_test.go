@@ -31,7 +31,7 @@ func TestDDLLeavesNoSettingOnOneShard(t *testing.T) {
 		"ALTER TABLE lone ALTER y TYPE text USING enter_two()",
 	} {
 		s.RunEach("SET app.tenant = 1", "BEGIN", sql)
-		if got := s.Run("SELECT string_agg(DISTINCT current_setting('app.tenant'), ' ') FROM everywhere"); got != "2" {
+		if got := s.Run("SELECT current_setting('app.tenant'), count(*) FROM everywhere GROUP BY 1"); got != "2|30" {
 			t.Errorf("after %s the rows saw the tenants %s", sql, got)
 		}
 		s.Run("ROLLBACK")
@@ -77,7 +77,7 @@ func TestABlockLeavesNoSettingByAFunctionThatIsGone(t *testing.T) {
 		_, err := s.Try("%s", c.block)
 		if testcluster.SQLState(err) != "0A000" {
 			testcluster.Check(t, err)
-			if got := s.Run("SELECT string_agg(DISTINCT current_setting('app.tenant'), ' ') FROM everywhere"); got != "2" {
+			if got := s.Run("SELECT current_setting('app.tenant'), count(*) FROM everywhere GROUP BY 1"); got != "2|30" {
 				t.Errorf("after %s the rows saw the tenants %s", c.block, got)
 			}
 		}
