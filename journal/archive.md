@@ -21,6 +21,8 @@ A pause lapses after 200 ms, and then its cut is refused. A round before it asks
 
 ## Cutting at a timestamp
 
+*What this section built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+
 That pause lasted as long as the slowest shard took to answer, on every shard, every second. Among 280 some always take tens of milliseconds. So a point is now the snapshot at a timestamp *T*:
 
 1. *T* is announced while it still lies ahead. That holds nothing back. A shard whose clock has reached *T* refuses.

@@ -76,6 +76,8 @@ Bulk writes are the weak point. The marketplace's load of 2,000 users makes 20,0
 
 ## Many rows
 
+*What this section built is kept as [a patch](variants/bulk-and-far-calls.patch), and is not in the product.*
+
 Profiles were flat: most time goes into waking processes, and the machinery of a step takes 0.3 to 0.5 ms in five functions. Printing each request showed more. An order in the marketplace took nine round trips, and after each stop its shard also listed its locks. So only fewer trips help.
 
 Times are CPU of all nodes for one row, in single runs on the same crowded cores, where equal runs differ by a fifth.
@@ -104,6 +106,8 @@ Not built:
 With `--users 50000` and all triggers calling, the marketplace's 100,000 orders had not loaded after 14 minutes at a load average of 300. Loading first and placing afterwards took 11 minutes, with all test steps.
 
 ## Functions that stay with a key
+
+*What this section built is kept as [a patch](variants/bulk-and-far-calls.patch), and is not in the product.*
 
 `SELECT name_of(seller_id) FROM listings` was refused just because `name_of` was proved to stay on one shard. A function that could not be proved ran. Generated code met that in 7 of 3,840 statements.
 

@@ -1,5 +1,7 @@
 # Is there a sure gain left in any process?
 
+*What this entry built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+
 ## The problem
 
 [Nodes](node-cost.md) and [gateways](keyed-path.md) had each been profiled alone, and were flat. Together they took twice the aim of 110 µs a statement. And every small benchmark was slower than on caab299: point reads by 26%, writes by 16% and the helpdesk job by 12%, in two pairs of runs. So this time I counted every process.

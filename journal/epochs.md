@@ -57,6 +57,8 @@ Leaving it out, which is unsafe, saved 3.7, 7.4 and 7.2%: more than it used to, 
 
 ## On a slow network
 
+*What this section built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+
 On 64 shards of separate machines, four fifths busy, there were 16,300 epochs a second for 18,300 commits. They saved hardly a flush, in order to spare a few milliseconds of transactions that spent 70 on links.
 
 The machines' speed drifts, so variants took turns every 6 s within one run. First on 16 shards ([patch](variants/far-epochs.patch)), in two runs, the first of them overloaded:

@@ -115,6 +115,8 @@ With the data inside the buffers, at 14,000 statements a second, the guard's cos
 
 ### Runs that last
 
+*What this section built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+
 `pgbench -i -s 10` makes about 40,000 stopped calls on PostgreSQL 15. `COPY` makes its own in bursts of 16, so it hardly ever had a run. These are single runs on three crowded cores, where the node's CPU time is steadier than the clock.
 
 | How the thread waits in a run | The load, s | The node's CPU, s | A scan of 16,400 pages, s |

@@ -1,5 +1,7 @@
 # Slow paths: DDL, distributing a table, and pgbench -i
 
+*What this entry built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+
 Against Citus, `create_distributed_table` took 4 to 5 times as long and `pgbench -i` over twice. A trivial DDL statement took 130 to 430 ms, and 200 partitions 41 s. [Serial keys](sequences.md#a-serial-key-in-a-lone-insert) have their own entry.
 
 Figures in the text are single runs on 3 crowded cores with four shards of one, and show only proportions. `pg_stat_statements` with `track = all` and `track_planning` found each cause.

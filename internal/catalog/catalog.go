@@ -69,6 +69,8 @@ type Catalog struct {
 	HiddenOnZero bool
 	// UnfitDomain, if not nil, has a check that shards cannot run.
 	UnfitDomain *Type
+	// StaleBody, if not nil, is a function whose committed body is not the one that this catalog's plans take for granted.
+	StaleBody *Function
 	// Collated says that some type is; see Type.Collated.
 	Collated bool
 

@@ -75,6 +75,11 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	if private {
 		next.Version, next.Private, next.Changed = c.Version, true, true
 	}
+	for _, f := range next.functions {
+		if _, differs := f.Rebound(); differs && !private {
+			next.StaleBody = f
+		}
+	}
 	return next, nil
 }
 

@@ -7,3 +7,5 @@ DDL, the split and the upgrade each had their own list of things to remake, and 
 My first version broke every upgrade: `become_shard` got an argument, and a `REVOKE` by its bare name then met both forms. DDL that changes a body now describes every object, at a cost that I have not measured. Shards still do not check a body when they run it.
 
 The tests are `TestBodiesFollowMigrationsThatUndoEachOther`, `TestTheFirstSplitGivesCodeItsCalls`, `TestTriggersThatGetCallsWorkStraightAfterAnUpgrade` and `TestAnUpgradeMendsAStaleBody`.
+
+A gateway also compares each committed body with the one that it wants, whenever it reads the schema. If any differs, statements that run code get 55000 until DDL has written it anew. That can only follow a change of the program that changes no script, and so sets off no upgrade. `TestNoCodeRunsWhileABodyIsStale` shows it.

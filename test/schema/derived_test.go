@@ -19,3 +19,17 @@ func TestBodiesFollowMigrationsThatUndoEachOther(t *testing.T) {
 	}
 	s.Want("12", "SELECT count(*) FROM stubs")
 }
+
+func TestNoCodeRunsWhileABodyIsStale(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	c.Session(t, 0).RunEach("CREATE TABLE sales (k int)", "SELECT create_distributed_table('sales', 'k')",
+		"CREATE FUNCTION sell(key int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO sales VALUES (key); END'")
+	// A gateway with this switch wants another body, as another program might.
+	testcluster.Check(t, c.Stop("gateway-0"))
+	c.Env = append(c.Env, "SLUICE_ALWAYS_CALL=1")
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.Fails("55000", "SELECT sell(1)")
+	s.RunEach("INSERT INTO sales VALUES (9)", "COMMENT ON SCHEMA public IS 'mended'", "SELECT sell(g) FROM generate_series(1, 8) g")
+	session{s}.placed("sales", "k", 9)
+}

@@ -59,3 +59,13 @@ func TestExamplesKnowTheirIDBehindAPooler(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupOfTheGreetingsIDBehindAPooler(t *testing.T) {
+	first := connect(t, 0)
+	shared := first.ID()
+	first.Run("select sluice.transaction_id()")
+	second := testcluster.Dial(t, startGreeter(t, shared))
+	noted := second.ID()
+	second.Run("begin; select sluice.transaction_id(); rollback")
+	testcluster.KnownBug(t, "pooler-gives-anothers-id", first.Outcome(noted) == "committed")
+}

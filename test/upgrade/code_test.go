@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -33,4 +34,20 @@ func TestAnUpgradeMendsAStaleBody(t *testing.T) {
 		s.Want("1", "SELECT count(*) FROM sales WHERE k = %d", k)
 	}
 	s.Want("12", "SELECT count(*) FROM stubs")
+}
+
+// The state is made by hand, since the race that leaves it takes most of a minute.
+func TestAnUpgradeMendsAShardThatMissedAKeysIndex(t *testing.T) {
+	c := begun(t, fourth)
+	c.Session(t, 0).RunEach("CREATE TABLE users (team int, code int)", "SELECT create_distributed_table('users', 'team')",
+		"INSERT INTO users SELECT g, g FROM generate_series(1, 20) g", "CREATE UNIQUE INDEX once ON users (code)")
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("DROP INDEX public.once; UPDATE sluice.schema_version SET version = version - 1")
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.Want("20", "SELECT count(*) FROM users")
+	for team := range 8 {
+		s.Fails("23505", fmt.Sprintf("INSERT INTO users VALUES (%d, %d)", team, 20-team))
+	}
+	s.Run("DROP INDEX once")
 }

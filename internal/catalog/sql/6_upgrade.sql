@@ -12,3 +12,26 @@ BEGIN
   PERFORM sluice.admit_owners(), sluice.make_derived(true);
   RETURN sluice.last_values(interleaved, token);
 END $$;
+
+-- Release 0.4.0 could publish a global key without a shard that a split had just made, which then never served. That shard is
+-- behind in its version, lacks the key's index, and still takes the key for one that is being filled. Shard 0 tells it how things stand.
+CREATE FUNCTION sluice.published_keys(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN jsonb_build_object('version', (SELECT version FROM sluice.schema_version), 'filling', ARRAY(SELECT key FROM sluice.key_triggers WHERE fills),
+    'indexes', (SELECT jsonb_object_agg(indexrelid::regclass, pg_get_indexdef(indexrelid)) FROM sluice.global_indexes WHERE indisvalid));
+END $$;
+
+CREATE FUNCTION sluice.catch_up(first jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  definition text;
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.schema_version SET version = (first -> 'version')::bigint WHERE version < (first -> 'version')::bigint;
+  IF FOUND THEN
+    FOR definition IN SELECT value FROM jsonb_each_text(nullif(first -> 'indexes', 'null')) WHERE to_regclass(key) IS NULL LOOP
+      EXECUTE definition;
+    END LOOP;
+    PERFORM sluice.end_filling(tgrelid, key, token) FROM sluice.key_triggers WHERE fills AND NOT first -> 'filling' ? key;
+  END IF;
+END $$;

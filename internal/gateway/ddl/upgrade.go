@@ -3,6 +3,7 @@ package ddl
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"time"
 
@@ -61,11 +62,15 @@ func (c *change) upgrade() error {
 	if err := c.do(first, local...); err != nil {
 		return err
 	}
-	replies, err := c.send(c.others(), local...)
+	keys, err := c.ask(privileged("published_keys"))
 	if err != nil {
 		return err
 	}
-	for _, given := range replies[1] {
+	replies, err := c.send(c.others(), slices.Insert(local, 1, privileged("catch_up", keys.value()))...)
+	if err != nil {
+		return err
+	}
+	for _, given := range replies[2] {
 		if err := c.do(first, privileged("pass_values", given.value())); err != nil {
 			return err
 		}

@@ -54,6 +54,9 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	// the catalog is current, and wait for any DDL that is changing the table.
 	probe := "SELECT"
 	if c.relation = r.env.Catalog.RelationByOID(p.Relation); c.relation != nil {
+		if err := r.checkBodies(c.relation.RunsCode); err != nil {
+			return err
+		}
 		probe += " FROM " + c.relation.QualifiedName()
 	}
 	if _, err := r.x.describe(&r.env, probe, nil); err != nil {

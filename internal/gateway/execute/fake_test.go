@@ -154,7 +154,7 @@ func planned(q *plan.Query, p *physical.Program) Statement {
 }
 
 func (f *fakeShards) start(t *testing.T, statements ...Statement) *Run {
-	x := New(nil)
+	x := New(nil, 0)
 	r := x.Start(&Env{txn: f, Catalog: testCatalog, Context: t.Context()}, statements, true)
 	t.Cleanup(func() {
 		if err := r.Close(); err != nil || x.gathered.Load() != 0 {

@@ -284,7 +284,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	if ready, err := r.bind(j, first); !ready || err != nil {
 		return false, err
 	}
-	if err := r.checkUnchanged(query.Reached...); err != nil {
+	if err := cmp.Or(r.checkUnchanged(query.Reached...), r.checkBodies(query.Access.Code != shardwire.NoCode)); err != nil {
 		return false, err
 	}
 	r.planning = r.planningOf(s, query)
@@ -335,6 +335,17 @@ func (r *Run) checkUnchanged(relations ...uint32) error {
 		return txn.Restart(changed.QualifiedName() + " has changed since the transaction began")
 	}
 	return nil
+}
+
+// checkBodies keeps shards from running code that does not fit the catalog. DDL and upgrades leave none, unless another program made them.
+func (r *Run) checkBodies(runsCode bool) error {
+	f := r.env.Catalog.StaleBody
+	if f == nil || !runsCode {
+		return nil
+	}
+	e := sqlerr.New("55000", "stored code cannot run, because the shards' body of %s does not fit the schema", f.Name)
+	e.Hint = "Any change of the schema writes it anew, such as COMMENT ON SCHEMA."
+	return e
 }
 
 // Buffer fetches the current statement's whole result, so that it stays readable after the commit.

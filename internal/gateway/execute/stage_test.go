@@ -119,7 +119,7 @@ func TestEveryOperationExplainsEachOfItsSteps(t *testing.T) {
 	} {
 		f := &fakeShards{answer: func(call) []string { return []string{"Result"} }}
 		j := &job{statement: &Statement{Plan: &plan.Plan{Statement: new(plan.Explain)}}}
-		r := &Run{x: New(nil), session: new(Env), env: Env{txn: f, Catalog: testCatalog}}
+		r := &Run{x: New(nil, 0), session: new(Env), env: Env{txn: f, Catalog: testCatalog}}
 		steps, err := r.newExecution(j, new(plan.Query), c.program).explain(&plan.Explain{Prefix: "EXPLAIN "})
 		if err != nil {
 			t.Fatal(err)
