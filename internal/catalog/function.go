@@ -111,9 +111,9 @@ type Function struct {
 	calls  map[int]routine.Bound
 	chosen bool
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
-	wanted                  string
+	wanted                              string
 	guarded, numbersObjects, looksUpIDs bool
-	mentionsDepth           bool
+	mentionsDepth                       bool
 	// blind says where it cannot check that.
 	blind string
 	// arity is the number of a built-in's arguments, or -1 for any.

@@ -108,3 +108,27 @@ func TestCopyNumbersRowsInOrderWhereShardsDraw(t *testing.T) {
 	testcluster.Check(t, c.copyText("COPY events (k) FROM STDIN", "100\n100\n"))
 	testcluster.WantError(t, c.copyKeys("COPY events (k) FROM STDIN", 1), "0A000")
 }
+
+func TestCopyComputesNoDefaultAheadOfATriggerThatItDependsOn(t *testing.T) {
+	c := connect(t)
+	const (
+		trigger = "CREATE OR REPLACE TRIGGER issue %s INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION %s()"
+		load    = "COPY invoices (k) FROM STDIN"
+	)
+	c.RunEach("CREATE SCHEMA copied_numbers; SET search_path = copied_numbers", "CREATE TABLE issued (n int)",
+		"CREATE FUNCTION next_number() RETURNS int LANGUAGE sql AS 'SELECT count(*) + 1 FROM issued'",
+		"CREATE FUNCTION take_number() RETURNS int LANGUAGE sql AS 'INSERT INTO issued VALUES (0) RETURNING n'",
+		"CREATE FUNCTION issue() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO issued VALUES (NEW.number); RETURN NEW; END'",
+		"CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.number := count(*) FROM issued; RETURN NEW; END'",
+		"CREATE TABLE invoices (k int, number int DEFAULT next_number()); SELECT create_distributed_table('invoices', 'k')")
+	c.Run(trigger, "BEFORE", "issue")
+	testcluster.WantError(t, c.copyKeys(load, 1), "0A000")
+	c.Run(trigger, "AFTER", "issue")
+	testcluster.Check(t, c.copyKeys(load, 1))
+	c.Run(trigger, "BEFORE", "look")
+	testcluster.Check(t, c.copyKeys(load, 1))
+	c.Want("1|20; 20|20", "SELECT number, count(*) FROM invoices GROUP BY 1 ORDER BY 1")
+	c.Run("ALTER TABLE invoices ALTER number SET DEFAULT take_number()")
+	testcluster.WantError(t, c.copyKeys(load, 1), "0A000")
+	c.Run("DROP SCHEMA copied_numbers CASCADE")
+}

@@ -41,7 +41,7 @@ func TestAnUpgradeMendsAShardThatMissedAKeysIndex(t *testing.T) {
 	c := begun(t, fourth)
 	c.Session(t, 0).RunEach("CREATE TABLE users (team int, code int)", "SELECT create_distributed_table('users', 'team')",
 		"INSERT INTO users SELECT g, g FROM generate_series(1, 20) g", "CREATE UNIQUE INDEX once ON users (code)")
-	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("DROP INDEX public.once; UPDATE sluice.schema_version SET version = version - 1")
+	behind(t, c, 1).Run("DROP INDEX public.once; UPDATE sluice.schema_version SET version = version - 1")
 	testcluster.Check(t, c.Down())
 	c.Heal(t)
 	s := c.Session(t, 0)

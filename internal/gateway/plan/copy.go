@@ -187,6 +187,8 @@ func (a *analysis) checkCopyDefault(in *CopyIn, r *catalog.Relation, c *catalog.
 		why = "uses rows of another shard"
 	case r.Kind == catalog.Reference && a.seesOwnRows(r, expr):
 		why = "reads the rows before it"
+	case r.Spread() && (r.Kind == catalog.Reference || c == r.KeyColumn() || t.shardZero) && a.takesTurnsWithTriggers(r, expr):
+		why = "shares a table with a BEFORE trigger"
 	case r.Kind == catalog.Distributed && c != r.KeyColumn() && !r.DrawsAnywhere(c) && t.shardZero && in.Format.Default != nil:
 		why = "needs shard 0, with the DEFAULT option"
 	default:

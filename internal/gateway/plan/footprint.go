@@ -189,6 +189,29 @@ func errTransition(table string) error {
 
 // seesOwnRows reports whether, for each row of an insert into r, a part of it calls a function that would see the rows before that one.
 func (s source) seesOwnRows(r *catalog.Relation, part *pg.Node) bool {
+	f := s.footprintForEachRow(part)
+	if len(f.used) == 0 {
+		return false
+	}
+	write := s.newFootprint()
+	write.addWrite(r.OID, catalog.Insert, nil)
+	return f.used.meets(write.changed)
+}
+
+// takesTurnsWithTriggers reports whether such a function and r's BEFORE triggers use a table that some of that code changes.
+func (s source) takesTurnsWithTriggers(r *catalog.Relation, part *pg.Node) bool {
+	f, write := s.footprintForEachRow(part), s.newFootprint()
+	write.addWrite(r.OID, catalog.Insert, nil)
+	for oid := range f.used {
+		if write.used[oid] && (f.changed[oid] || write.changed[oid]) {
+			return true
+		}
+	}
+	return false
+}
+
+// footprintForEachRow is that of the volatile functions which a part of an insert calls for each row.
+func (s source) footprintForEachRow(part *pg.Node) *footprint {
 	f := s.newFootprint()
 	tree.Walk(part, func(n *pg.Node) bool {
 		for _, function := range s.userFunctions(n) {
@@ -199,12 +222,7 @@ func (s source) seesOwnRows(r *catalog.Relation, part *pg.Node) bool {
 		// A function in FROM that takes no column has ended before the first row.
 		return n.GetRangeFunction() == nil || tree.Any(n, func(arg *pg.Node) bool { return arg.GetColumnRef() != nil })
 	})
-	if len(f.used) == 0 {
-		return false
-	}
-	write := s.newFootprint()
-	write.addWrite(r.OID, catalog.Insert, nil)
-	return f.used.meets(write.changed)
+	return f
 }
 
 // seesAllRows reports whether a write fires a trigger that must see all of its rows together.
