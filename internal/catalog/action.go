@@ -25,7 +25,7 @@ func (c *Catalog) RolesOfAction(r *Relation, kind Write) (roles ActionRoles) {
 		}
 		for _, t := range r.Triggers {
 			if t.On&kind != 0 {
-				roles.Actor = roles.Actor || !t.Before && c.runsAsCaller(t.Function)
+				roles.Actor = roles.Actor || !t.Before && c.mindsRole(t.Function)
 				roles.Owner = roles.Owner || direct && t.Before && c.mindsRole(t.Function)
 			}
 		}
@@ -68,7 +68,8 @@ func (c *Catalog) codeMindsRole(code *routine.Code) bool {
 
 // alikeForAllRoles are built-in functions that triggers often call, and that are not immutable.
 var alikeForAllRoles = []string{"now", "clock_timestamp", "statement_timestamp", "transaction_timestamp", "timezone", "date_trunc", "extract",
-	"length", "concat", "concat_ws", "format", "to_char", "to_jsonb", "jsonb_build_object", "to_tsvector", "gen_random_uuid", "random"}
+	"length", "concat", "concat_ws", "format", "to_char", "to_jsonb", "jsonb_build_object", "to_tsvector", "gen_random_uuid", "random",
+	"pg_notify", "to_json", "row_to_json", "json_build_object"}
 
 // conditionsMindRole covers a table's checks and indexes, and the conditions of its triggers.
 func (c *Catalog) conditionsMindRole(r *Relation) bool {

@@ -333,12 +333,21 @@ type Cues struct{ Before, After Write }
 
 // CallsRowByRow reports whether any of these tables has a trigger that calls, and that must fire in the order of its rows.
 func (c *Catalog) CallsRowByRow(tables []uint32) bool {
+	return c.anyTrigger(tables, func(t Trigger) bool {
+		f := c.functionByOID[t.Function]
+		return f != nil && f.Calls && !t.Deferrable
+	})
+}
+
+// FiresBeforeInsert reports whether any of them has such a trigger, which may call or skip its row.
+func (c *Catalog) FiresBeforeInsert(tables []uint32) bool {
+	return c.anyTrigger(tables, func(t Trigger) bool { return t.Before && t.On&Insert != 0 })
+}
+
+func (c *Catalog) anyTrigger(tables []uint32, test func(Trigger) bool) bool {
 	return slices.ContainsFunc(tables, func(oid uint32) bool {
 		r := c.relationByOID[oid]
-		return r != nil && slices.ContainsFunc(r.Triggers, func(t Trigger) bool {
-			f := c.functionByOID[t.Function]
-			return f != nil && f.Calls && !t.Deferrable
-		})
+		return r != nil && slices.ContainsFunc(r.Triggers, test)
 	})
 }
 
@@ -371,6 +380,9 @@ func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 		}
 		if cues.After |= t.On &^ Truncate; t.Before {
 			cues.Before |= t.On &^ Truncate
+		}
+		if r.Kind == Distributed && t.On&(Insert|Update) != 0 { // an insert may skip rows, or update others
+			cues.Before |= Insert
 		}
 	}
 	return cues

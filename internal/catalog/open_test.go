@@ -27,6 +27,7 @@ var reasons = map[string]string{
 	"end_calls":                  "it checks the token likewise",
 	"await_event":                "it can only have the caller's own deferred trigger wait for its turn",
 	"attend":                     "the node has orders only for a backend that it has sent there",
+	"admit_row":                  "it can only change the order of the triggers of the caller's own statement",
 	"enter_block":                "it can only have the gateway set or release a savepoint of the caller's",
 	"backend_nextval":            "it is nextval, which checks rights on the sequence",
 	"backend_setval":             "it is setval, likewise",

@@ -21,7 +21,7 @@ func (c *Catalog) idSites(f *Function, at home) map[int]bool {
 	t, layout := typing{c, f.whole, f}, f.layout()
 	sites, pass := map[int]bool{}, false
 	for i := range layout.Sites {
-		site := layout.Sites[i].Code
+		site := layout.Sites[i].Expressions()
 		u := t.useOfIDs(site, layout.Targets(i))
 		_, calls := f.calls[i]
 		pass = pass || calls && (u.takes || u.gives || u.lists) || u.handsOn && (u.own || u.takes)

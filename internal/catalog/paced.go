@@ -18,8 +18,10 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
 		case isResult:
 			paced[i] = routine.WantEach
-		case s.OfCursor || f.Procedure || f.OID == 0: // code that may commit fetches no rows ahead
+		case s.OfCursor:
 			paced[i] = routine.WantUnfetched
+		case f.Procedure || f.OID == 0:
+			paced[i] = routine.WantBlockLoop
 		default:
 			paced[i] = routine.WantLoop
 		}

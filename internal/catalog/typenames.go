@@ -29,3 +29,9 @@ func (c *Catalog) TypeName(oid uint32) Name {
 	}
 	return Name{"pg_catalog", BuiltinTypes()[oid]}
 }
+
+// IsSettled is false for a domain whose values may fail its checks if they are run again.
+func (c *Catalog) IsSettled(oid uint32) bool {
+	t := c.TypeByOID(oid)
+	return t == nil || t.Kind != Domain || !t.Unsettled && c.IsSettled(t.Element)
+}

@@ -88,6 +88,8 @@ type Callback struct {
 	Call
 	// Batch, for CueDeferred, is the Times.Batch in which the trigger was queued.
 	Batch int64 `json:",omitempty"`
+	// Row, for CueBefore, is how many of an insert's rows came before this one. Queued counts those that have queued AFTER triggers.
+	Row, Queued int `json:",omitempty"`
 	// Standing is that of the last Reply that no exception has undone since.
 	Standing int64
 	// Entered, unless zero, is the rank of the outermost block with a handler that the code has entered since then.

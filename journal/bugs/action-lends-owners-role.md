@@ -17,3 +17,5 @@ Found by a model that compared stored code with PostgreSQL 15.
 The first fix spared triggers that used no table and did not name the role. A second model passed it with `pg_has_role`, and with the right to execute a function. Now every `AFTER` trigger counts, and a `BEFORE` trigger counts unless all that it calls is known to be alike for every role.
 
 **Tests.** `crossing_roles.sql` in `test/sql`, and `TestAnActionLendsNoTriggerTheOwnersRole`.
+
+**Refusing less.** That refused programs which had worked, whose trigger only notifies. An `AFTER` trigger now counts by the same strict test as a `BEFORE` one. A transient view of the owner's was considered again for the rest, and not built: code that the write sets off could use it.

@@ -61,13 +61,16 @@ func TestIdsPassBetweenATriggerAndItsCalls(t *testing.T) {
 		{"rest", "DECLARE own regclass := TG_RELID; BEGIN SELECT relname INTO NEW.name FROM pg_class WHERE oid = own;"},
 		{"rest", "DECLARE own oid[]; BEGIN own := ARRAY[TG_RELID]; SELECT relname INTO NEW.name FROM pg_class WHERE oid = ANY (own);"},
 		{"restrestrest", "DECLARE own oid := TG_RELID; BEGIN SELECT relname INTO NEW.name FROM pg_class WHERE oid = own; NEW.name := NEW.name || own::regclass; NEW.name := NEW.name || spelled(own);"},
+		{"rest", "BEGIN EXECUTE 'SELECT relname FROM pg_class WHERE oid = $1' INTO NEW.name USING TG_RELID;"},
+		{"rest", "BEGIN EXECUTE format('SELECT relname FROM pg_class WHERE oid = %s AND oid = %L::regclass', TG_RELID, TG_RELID::regclass) INTO NEW.name;"},
+		{"rest", "DECLARE own oid := TG_RELID; BEGIN EXECUTE 'SELECT relname FROM pg_class WHERE oid = $1' INTO NEW.name USING own;"},
 		{"rest100", "BEGIN NEW.name := name_of(TG_RELID);"},
 		{"items", "DECLARE parent oid; BEGIN SELECT inhparent INTO parent FROM pg_inherits WHERE inhrelid = TG_RELID; NEW.name := parent::regclass;"},
 		{"items", "DECLARE r record; BEGIN FOR r IN SELECT * FROM pg_inherits LOOP IF r.inhrelid = TG_RELID THEN NEW.name := r.inhparent::regclass; END IF; END LOOP;"},
 	} {
 		s.RunEach("CREATE OR REPLACE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ "+c[1]+" RETURN NEW; END $$",
 			"CREATE OR REPLACE TRIGGER note BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION note()", "DELETE FROM items", "INSERT INTO items SELECT generate_series(1, 12)")
-		s.Want(c[0]+"|12", "SELECT name, count(*) FROM items GROUP BY 1 -- "+c[1])
+		s.Want(c[0]+"|12", "SELECT name, count(*) FROM items GROUP BY 1 -- %s", c[1])
 	}
 }
 

@@ -91,6 +91,16 @@ func TestCopyFiresTriggersThatCall(t *testing.T) {
 	s.Want("800|0|0", audit)
 }
 
+func TestCopyKeepsTheOrderOfTheRowsThatItTakes(t *testing.T) {
+	s := openBank(t, cluster)
+	s.Run(`CREATE FUNCTION early() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO outbox (who) VALUES (NEW.account); RETURN NEW; END';
+		CREATE TRIGGER early BEFORE INSERT ON legs FOR EACH ROW EXECUTE FUNCTION early()`)
+	input := "0,1\n1,1\n2,0\n0,0\n3,1\n1,0\n4,0\n2,1\n5,0\n0,\n3,0\n6,0\n1,1\n7,0\n1,0\n"
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(input), "COPY legs (account, amount) FROM STDIN CSV WHERE amount = 0 -- the others\n;")
+	testcluster.Check(t, err)
+	s.Want("201453671201453671", "SELECT string_agg(coalesce(account::text, who), '' ORDER BY o.id) FROM outbox o LEFT JOIN legs l ON l.id = leg")
+}
+
 func TestADumpHasTheUsersOwnCode(t *testing.T) {
 	openBank(t, cluster)
 	dump, err := exec.CommandContext(t.Context(), "pg_dump", "--schema-only", "--schema", schemaOf(t), cluster.DSNs()[0]).CombinedOutput()

@@ -34,8 +34,9 @@ const (
 	WantLoop   Want = "loop"
 	WantCursor Want = "cursor"
 	WantEach   Want = "each"
-	// WantUnfetched is for a loop that fetches ahead on a shard, where PostgreSQL might not.
+	// A shard's loops always fetch ahead. PostgreSQL's do not for WantUnfetched, and for WantBlockLoop only in a transaction block.
 	WantUnfetched Want = "unfetched"
+	WantBlockLoop Want = "block loop"
 )
 
 // Calling says how a body is to call.
@@ -64,10 +65,12 @@ func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 	var edits []edit
 	for i, bound := range sites {
 		s := &l.Sites[i]
-		text := "SELECT * " + s.into + bound.into + " FROM sluice_answer"
+		text := "SELECT * " + s.into + " FROM sluice_answer"
 		switch {
 		case s.want == WantValue:
 			text = "sluice_answer"
+		case bound.outputs != nil:
+			text = "BEGIN " + strings.Join(bound.outputs, " := sluice_answer; ") + " := sluice_answer; END"
 		case s.dynamic:
 			text += " WHERE ROW((" + s.sql + "), ROW(" + s.using + ")) IS NULL"
 		}
@@ -116,8 +119,9 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 		// An empty loop sets FOUND without its name, which a variable may have taken.
 		text = fmt.Sprintf("DECLARE %s pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; GET DIAGNOSTICS %[1]s = ROW_COUNT; "+
 			"FOR sluice_once IN 1 .. pg_catalog.int4(pg_catalog.int84gt(%[1]s, 0)) LOOP END LOOP; END", l.code.unusedName("count"), arguments, s.into)
-	case s.kind == statementSite && bound.into != "":
-		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", s.arguments(WantFirst, bound, how), bound.into)
+	case s.kind == statementSite && bound.outputs != nil:
+		row := l.code.unusedName("outputs")
+		text = fmt.Sprintf("DECLARE %s record; BEGIN EXECUTE sluice.call(%s) INTO %[1]s; %[3]sEND", row, s.arguments(WantFirst, bound, how), bound.assignments(row))
 	case s.kind == statementSite, s.kind == querySite:
 		text = fmt.Sprintf("EXECUTE sluice.call(%s) %s", arguments, s.into)
 	case s.kind == conditionSite:
@@ -178,7 +182,7 @@ func (s *Site) result(bound Bound, how *Calling, ofSet Want) string {
 func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 	statement, values := strings.ReplaceAll(sqltext.Literal(bound.sql), "\n", `\n`), strings.Join(bound.variables, ", ")
 	if s.dynamic {
-		statement, values = "("+s.sql+")::pg_catalog.text", s.using
+		statement, values = "("+s.withClientID(s.sql)+")::pg_catalog.text", s.withClientID(s.using)
 	}
 	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s",
 		statement, want, how.Steady, values, bound.declarations(want), settingsSQL(how.Settings))

@@ -61,3 +61,54 @@ func OwnTable(sql string, parameter int, value []byte) (table Name, id string, o
 	ok = strings.Contains(sql, "$"+strconv.Itoa(parameter+1)+ownTableMark) && json.Unmarshal(value, &parts) == nil
 	return Name{parts[0], parts[1]}, parts[2], ok
 }
+
+// passOn are the functions and constructs that give their arguments' numbers on as they are.
+var passOn = []string{"", "array", "coalesce", "concat", "concat_ws", "format", "quote_literal", "quote_nullable", "row"}
+
+// withClientID returns the expressions of EXECUTE with a call for the id that clients know in the place of TG_RELID, where that goes on as a number.
+func (s *Site) withClientID(expressions string) string {
+	if !s.inTrigger() {
+		return expressions
+	}
+	words, _ := Words(expressions)
+	within := []string{""}
+	var edits []edit
+	for i, w := range words {
+		switch previous := At(words, i-1); {
+		case w.Is("(") && previous.Name:
+			within = append(within, previous.Text)
+		case w.Is("("):
+			within = append(within, within[len(within)-1])
+		case w.Is(")") && len(within) > 1:
+			within = within[:len(within)-1]
+		case w.Name && w.Text == "tg_relid" && !previous.Is(".") && slices.Contains(passOn, within[len(within)-1]) && !isCastToObject(words[i+1:]):
+			edits = append(edits, edit{w.Start, w.End, "sluice.call_for_value(" + Arguments("SELECT $1"+ownTableMark, WantValue, []string{ownTable}, nil) + ", tg_relid)"})
+		}
+	}
+	return applied(expressions, edits)
+}
+
+// isCastToObject reports whether the words after an operand make regclass or its kin of it.
+func isCastToObject(after []Word) bool {
+	for _, w := range after {
+		if slices.Contains(ObjectTypes, w.Text) {
+			return true
+		} else if !slices.Contains([]string{"::", ")", ".", "pg_catalog", "oid"}, w.Text) {
+			break
+		}
+	}
+	return false
+}
+
+// inTrigger reports whether TG_RELID is PL/pgSQL's own.
+func (s *Site) inTrigger() bool {
+	return s.declared("tg_relid") == 1 && s.declared("tg_table_schema") == 1 && s.declared("tg_argv") > 0
+}
+
+// Expressions returns what the code itself computes for a site.
+func (s *Site) Expressions() *Code {
+	if s.dynamic {
+		return SQL("SELECT ("+s.sql+")", "SELECT "+s.using)
+	}
+	return s.Code
+}

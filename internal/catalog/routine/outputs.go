@@ -36,11 +36,22 @@ func (s *Site) Assigning(b Bound, outputsOf func(Call) []Output) Bound {
 	for _, output := range outputsOf(call) {
 		targets = append(targets, asTarget(output.among(arguments)))
 	}
-	if targets != nil && !slices.Contains(targets, "") {
-		b.into = "INTO " + strings.Join(targets, ", ")
+	if !slices.Contains(targets, "") {
+		b.outputs = targets
 	}
 	return b
 }
+
+// assignments gives each output to its variable, from a record that has them all. INTO would spread them over the fields of a row.
+func (b Bound) assignments(record string) (text string) {
+	for i, target := range b.outputs {
+		text += target + " := " + record + "." + OutputColumn(i) + "; "
+	}
+	return text
+}
+
+// OutputColumn names the column that has a procedure's output, from 0, in the answer to a static CALL.
+func OutputColumn(i int) string { return "output" + strconv.Itoa(i+1) }
 
 func (o Output) among(arguments []*pg.Node) *pg.Node {
 	for i, argument := range arguments {

@@ -22,8 +22,8 @@ type Bound struct {
 	isCall bool
 	// isQuery says that PL/pgSQL could not evaluate it as a simple expression.
 	isQuery bool
-	// into is the clause that assigns the outputs of a CALL.
-	into string
+	// outputs are the variables that get those of a CALL.
+	outputs []string
 }
 
 // Meaning is what a statement by itself makes of a name.
@@ -52,7 +52,7 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 		return Bound{}, false
 	}
 	b := newBinder(s, statement)
-	b.inTrigger = slices.Contains(s.names, "tg_table_schema") && slices.Contains(s.names, "tg_argv") && l.code.Variables["tg_relid"] == nil
+	b.inTrigger, b.identity = s.inTrigger(), func(words []Word) string { return s.identity(l.code.header, words) }
 	meaning := resolve(statement)
 	if meaning == nil {
 		return Bound{}, false
@@ -131,6 +131,10 @@ type binder struct {
 	asTable   map[*pg.Node]bool
 	inTrigger bool
 
+	// Identities has what identity has given for each variable, and spellings how that was first written.
+	identity              func([]Word) string
+	identities, spellings []string
+
 	variables, shown []string
 	edits            []edit
 }
@@ -165,6 +169,32 @@ func newBinder(s *Site, statement *pg.Node) *binder {
 
 func (s *Site) mayBeVariable(parts []string) bool {
 	return len(parts) > 0 && slices.Contains(s.names, parts[0]) || len(parts) > 1 && slices.Contains(s.labels, parts[0]) && slices.Contains(s.names, parts[1])
+}
+
+// declared counts the variables of a name around a site.
+func (s *Site) declared(name string) (n int) {
+	for _, other := range s.names {
+		if other == name {
+			n++
+		}
+	}
+	return n
+}
+
+// identity is the same for all spellings of a variable, which must be one parameter for GROUP BY to match.
+func (s *Site) identity(h Header, words []Word) string {
+	var parts []string
+	for _, w := range words {
+		parts = append(parts, w.Text)
+	}
+	position, _ := strconv.Atoi(strings.TrimPrefix(parts[0], "$"))
+	switch {
+	case !words[0].Name && position > 0 && position <= len(h.Arguments) && h.Arguments[position-1] != "" && s.declared(h.Arguments[position-1]) == 1:
+		parts[0] = h.Arguments[position-1]
+	case len(parts) > 2 && s.declared(parts[0]) == 0 && s.declared(parts[2]) == 1:
+		parts = parts[2:]
+	}
+	return strings.Join(parts, "\x00")
 }
 
 func returningList(n *pg.Node) []*pg.Node {
@@ -202,6 +232,11 @@ func (b *binder) replace(n *pg.Node) {
 		last -= 2
 	}
 	variable := oneLine(b.sql[start:b.words[last].End])
+	if identity := b.identity(b.words[first : last+1]); slices.Contains(b.identities, identity) {
+		variable = b.spellings[slices.Index(b.identities, identity)]
+	} else {
+		b.identities, b.spellings = append(b.identities, identity), append(b.spellings, variable)
+	}
 	if call := b.asJSON[n]; call != nil && fields != nil && first == last && b.words[first-2].Name {
 		// No other shard could read an anonymous record, so the code converts it itself.
 		variable, start, end = "pg_catalog."+tree.Builtin(call)+"("+variable+")", int(call.GetFuncCall().Location), b.words[first+2*len(fields)-1].End

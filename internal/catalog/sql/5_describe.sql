@@ -146,7 +146,7 @@ BEGIN
     'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', sluice.describe_references(target),
     'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' ELSE 'After' END, tgtype & 60)
-      FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc),
+      FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
         'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,

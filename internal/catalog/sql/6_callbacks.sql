@@ -20,6 +20,8 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
 --   9     the value that max_parallel_workers_per_gather had before it
+--   10    how many of the rows that it is to insert it has come to, if it needs cues; or the batch of its last deferred trigger
+--   11    how many rows have queued their AFTER triggers, likewise
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
@@ -27,7 +29,7 @@ CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RE
 
 CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
   RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer,
-    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer]);
+    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0]);
 
 -- No call can be made in a parallel query, and a function that has been given calls keeps its user's PARALLEL SAFE.
 CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -404,10 +406,32 @@ BEGIN
   RETURN split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
 END $$;
 
+-- A deferred trigger cannot tell when it was queued, so its table's cue notes the batch of each row, in one of many settings since each row copies its own.
+-- Of one batch only the first rows are noted. The setting sluice.events has the last batch, its count of rows, and those that had more. A role that forges them changes only the order.
 CREATE FUNCTION pg_sluice.event(operation text, target oid, place tid) RETURNS text LANGUAGE sql STABLE RETURN concat(';', left(operation, 1), target, place);
+CREATE FUNCTION pg_sluice.event_list(place tid) RETURNS text LANGUAGE sql STABLE RETURN 'sluice.events' || (hashtid(place) & 255);
+
+CREATE FUNCTION pg_sluice.note_event(operation text, target oid, place tid) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  most CONSTANT integer := 1000;
+  batch CONSTANT bigint := coalesce(sluice.told(7)::bigint, 0);
+  counts bigint[] := nullif(sluice.backend_setting('sluice.events', true), '');
+  list text;
+BEGIN
+  IF counts[1] = batch AND counts[2] > most THEN
+    RETURN NULL;
+  END IF;
+  counts := ARRAY[batch, CASE counts[1] WHEN batch THEN counts[2] + 1 ELSE 1 END] || counts[3:];
+  list := sluice.backend_setting(pg_sluice.event_list(place), true);
+  IF octet_length(list) > 128 * 1024 THEN
+    PERFORM sluice.refuse_code('the transaction has too many statements whose deferred triggers use other shards', 'Commit in portions.');
+  END IF;
+  RETURN set_config('sluice.events', (counts || CASE WHEN counts[2] > most THEN ARRAY[batch] END)::text, true)
+    || set_config(pg_sluice.event_list(place), concat(list, pg_sluice.event(operation, target, place), batch), true);
+END $$;
 
 -- Begins a deferrable trigger that may call, so that deferred ones fire in the order of the statements that queued them.
--- The setting sluice.events has the batch in which each of the transaction's first rows was written. A role that forges it changes only that order.
+-- Each shard has its own in order, so a row that was not noted belongs to the next large batch.
 CREATE FUNCTION sluice.await_event(timing text, operation text, target oid, place tid) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -419,17 +443,21 @@ BEGIN
     AND sluice.backend_query() ~* '^([[:space:]]|/[*][^*]*[*]/)*SET[[:space:]]') IS NOT TRUE THEN
     RETURN false;
   END IF;
-  batch := coalesce(nullif(split_part(split_part(sluice.backend_setting('sluice.events', true), pg_sluice.event(operation, target, place), 2), ';', 1), '')::integer, 1 << 30);
+  batch := nullif(split_part(split_part(sluice.backend_setting(pg_sluice.event_list(place), true), pg_sluice.event(operation, target, place), 2), ';', 1), '');
+  IF batch IS NULL THEN
+    SELECT coalesce(min(large), 1 << 30) INTO batch FROM unnest((nullif(sluice.backend_setting('sluice.events', true), '')::bigint[])[3:]) large WHERE large >= state[10];
+  END IF;
   IF batch > state[5] THEN
     reply := pg_sluice.await(state, json_build_object('Cue', 'DEFERRED', 'Batch', batch));
     state := pg_sluice.state();
     state[5] := reply -> 'Passes';
-    RETURN pg_sluice.set_state(state) IS NULL;
   END IF;
-  RETURN false;
+  state[10] := batch;
+  RETURN pg_sluice.set_state(state) IS NULL;
 END $$;
 
 -- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
+-- The row that an insert updates on a conflict has had its turn.
 CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   state bigint[] := pg_sluice.state();
@@ -437,7 +465,8 @@ DECLARE
   reply jsonb;
   unused text;
 BEGIN
-  IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5) AND NOT pg_sluice.is_amid_code() THEN
+  IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5)
+    AND (tg_when = 'AFTER' OR tg_op = 'INSERT' OR state[10] = 0) AND NOT pg_sluice.is_amid_code() THEN
     state[7] := passes - 5;
     IF state[passes] = 0 THEN
       reply := pg_sluice.await(state, json_build_object('Cue', tg_when));
@@ -445,16 +474,43 @@ BEGIN
       state[passes] := reply -> 'Passes';
     END IF;
     state[passes] := greatest(-1, state[passes] - 1);
+    state[10] := state[10] + (tg_when = 'BEFORE' AND tg_op = 'INSERT')::integer;
     unused := pg_sluice.set_state(state);
   END IF;
-  IF tg_when = 'AFTER' AND (octet_length(sluice.backend_setting('sluice.events', true)) > 32 * 1024) IS NOT TRUE THEN
-    unused := set_config('sluice.events', concat(sluice.backend_setting('sluice.events', true),
-      pg_sluice.event(tg_op, tg_relid, coalesce(NEW.ctid, OLD.ctid)), sluice.told(7)), true);
-  END IF;
-  IF tg_op = 'DELETE' THEN
+  IF tg_when = 'AFTER' THEN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tg_relid AND tgdeferrable AND NOT tgisinternal) THEN
+      unused := pg_sluice.note_event(tg_op, tg_relid, coalesce(NEW.ctid, OLD.ctid));
+    END IF;
+  ELSIF tg_op = 'DELETE' THEN
     RETURN OLD;
   END IF;
   RETURN NEW;
+END $$;
+
+-- The condition of the cue for AFTER triggers, which PostgreSQL evaluates as the row is written. Other rows have been skipped.
+CREATE FUNCTION pg_sluice.count_queued() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+BEGIN
+  IF state[6] >= 0 AND sluice.backend_trigger_depth() = state[4] AND NOT pg_sluice.is_amid_code() THEN
+    state[11] := state[11] + 1;
+    RETURN pg_sluice.set_state(state) IS NOT NULL;
+  END IF;
+  RETURN true;
+END $$;
+
+-- Stands around the WHERE clause of a COPY, whose other rows come to no cue. A role that calls it changes only the order of its own statement's triggers.
+CREATE FUNCTION sluice.admit_row(admitted boolean) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+  unused text;
+BEGIN
+  IF admitted IS NOT TRUE AND state[5] >= 0 THEN
+    state[5] := greatest(0, state[5] - 1);
+    state[10] := state[10] + 1;
+    unused := pg_sluice.set_state(state);
+  END IF;
+  RETURN admitted;
 END $$;
 
 -- Gives a table such triggers for these kinds of write, as in pg_trigger.tgtype. DROP TRIGGER would keep readers out too.
@@ -471,7 +527,8 @@ BEGIN
     FROM (VALUES ('BEFORE', before), ('AFTER', after)) AS w (timing, kinds) JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
     GROUP BY timing
   LOOP
-    EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW EXECUTE FUNCTION pg_sluice.cue()', ' Cue_sluice_' || t.timing, t.timing, t.events, target);
+    EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW %s EXECUTE FUNCTION pg_sluice.cue()', ' Cue_sluice_' || t.timing, t.timing, t.events, target,
+      CASE t.timing WHEN 'AFTER' THEN 'WHEN (pg_sluice.count_queued())' END);
   END LOOP;
   UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc;
   -- This makes backends read the table's triggers again, and shard 0 describe it.

@@ -15,35 +15,89 @@ func TestTriggersRunInTheOrderOfTheirRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shards := []int{0, 1, 2}
 		owners := rapid.SliceOf(rapid.SampledFrom(shards)).Draw(t, "owners")
-		events, stops := make([][]int, len(shards)), make([]*shardwire.Callback, len(shards))
-		for event := range 2 * len(owners) {
-			shard := owners[event%len(owners)]
-			events[shard] = append(events[shard], event)
-		}
-		stop := func(part int) *shardwire.Callback {
-			if len(events[part]) == 0 {
-				return &shardwire.Callback{Ended: true}
+		watched := rapid.Bool().Draw(t, "watched")
+		parts, stops := make([]cuedPart, len(shards)), make([]*shardwire.Callback, len(shards))
+		var before, after, ran []int
+		for row, shard := range owners {
+			fate := written
+			if watched {
+				fate = rapid.SampledFrom([]rowFate{written, written, skipped, filtered}).Draw(t, "fate")
 			}
-			return &shardwire.Callback{Cue: []shardwire.Cue{shardwire.CueBefore, shardwire.CueAfter}[events[part][0]/len(owners)]}
+			if parts[shard].rows = append(parts[shard].rows, cuedRow{row, fate}); fate != filtered && watched {
+				before = append(before, row)
+			}
+			if fate == written {
+				after = append(after, len(owners)+row)
+			}
+		}
+		fire := func(cue shardwire.Cue, row int) {
+			if cue == shardwire.CueAfter {
+				ran = append(ran, len(owners)+row)
+			} else if watched {
+				ran = append(ran, row)
+			}
 		}
 		for part := range stops {
-			stops[part] = stop(part)
+			stops[part] = parts[part].run("", 0, fire)
 		}
-		var ran []int
-		order := NewOrder(shards, owners)
+		order := NewOrder(shards, owners, watched)
 		for part, passes := order.Next(stops, 0); part >= 0; part, passes = order.Next(stops, part) {
 			if passes == 0 {
 				t.Fatal("a part is let through for no row")
 			}
-			for ; passes != 0 && stop(part).Cue == stops[part].Cue; passes-- {
-				ran, events[part] = append(ran, events[part][0]), events[part][1:]
-			}
-			stops[part] = stop(part)
+			stops[part] = parts[part].run(stops[part].Cue, passes, fire)
 		}
-		if len(ran) != 2*len(owners) || !slices.IsSorted(ran) {
+		if !slices.Equal(ran, append(before, after...)) {
 			t.Fatalf("the triggers ran as %v", ran)
 		}
 	})
+}
+
+type rowFate byte
+
+// A row is skipped after its BEFORE triggers, or filtered out before them.
+const (
+	written rowFate = iota
+	skipped
+	filtered
+)
+
+type cuedRow struct {
+	place int
+	fate  rowFate
+}
+
+// cuedPart is an insert on one shard.
+type cuedPart struct {
+	rows        []cuedRow
+	seen, fired int
+	queued      []int
+}
+
+// run goes on from a cue, with so many passes, to the next stop.
+func (p *cuedPart) run(cue shardwire.Cue, passes int64, fire func(shardwire.Cue, int)) *shardwire.Callback {
+	for ; p.seen < len(p.rows); p.seen++ {
+		row := p.rows[p.seen]
+		if row.fate != filtered && passes == 0 {
+			return &shardwire.Callback{Cue: shardwire.CueBefore, Row: p.seen, Queued: len(p.queued)}
+		}
+		if passes > 0 {
+			passes--
+		}
+		if row.fate != filtered {
+			fire(shardwire.CueBefore, row.place)
+		}
+		if row.fate == written {
+			p.queued = append(p.queued, row.place)
+		}
+	}
+	for ; p.fired < len(p.queued); p.fired, passes = p.fired+1, passes-1 {
+		if cue != shardwire.CueAfter || passes == 0 {
+			return &shardwire.Callback{Cue: shardwire.CueAfter, Queued: len(p.queued)}
+		}
+		fire(cue, p.queued[p.fired])
+	}
+	return &shardwire.Callback{Ended: true}
 }
 
 // farShards keeps the calls whose effects stand.

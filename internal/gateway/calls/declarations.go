@@ -44,19 +44,11 @@ func (a *Answer) modifiers(i int) string {
 
 // domain returns the one to cast column i to. That checks its values again, which PostgreSQL would not, but RETURN QUERY fails without it.
 func (a *Answer) domain(cat *catalog.Catalog, i int) (name catalog.Name, ok bool) {
-	ok = a.Declarations != nil && json.Unmarshal(a.Declarations[2*i+1], &name) == nil &&
-		(a.Want == routine.WantReturned || isSettled(cat, cat.Type(nil, name.Schema, name.Name)))
-	return name, ok
-}
-
-// isSettled reports whether a domain's values are sure to pass its checks again.
-func isSettled(cat *catalog.Catalog, domain *catalog.Type) bool {
-	for t := domain; t != nil && t.Kind == catalog.Domain; t = cat.TypeByOID(t.Element) {
-		if t.Unsettled {
-			return false
-		}
+	if a.Declarations == nil || json.Unmarshal(a.Declarations[2*i+1], &name) != nil {
+		return name, false
 	}
-	return domain != nil
+	t := cat.Type(nil, name.Schema, name.Name)
+	return name, t != nil && (a.Want == routine.WantReturned || cat.IsSettled(t.OID))
 }
 
 // DeclarationsSQL returns a query for what sluice.declaration and sluice.domain_name say of each of a statement's columns.

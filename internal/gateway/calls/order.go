@@ -14,21 +14,26 @@ const AllRows = -1
 // Order says which of a statement's parts goes on next. One runs at a time, from a Cue to the next.
 // So the BEFORE triggers run in the order of their rows, and then the AFTER triggers, which see all rows written.
 type Order struct {
-	// rows has the places in the statement of each part's rows, or nothing if they have no order.
-	rows [][]int
-	// passed counts, for each Cue, the rows that each part has been let through.
-	passed map[shardwire.Cue][]int
+	// before and after have the places in the statement of each part's rows that come to those cues, or nothing if they have no order.
+	before, after [][]int
+	// passed counts the rows of after that each part has been let through.
+	passed []int
+	// watched says that after is made as the rows are written. Written counts them.
+	watched bool
+	written int
 }
 
 // NewOrder takes the shard of each part and, if they have an order, of each row.
-func NewOrder(shards, owners []int) *Order {
-	o := &Order{rows: make([][]int, len(shards)), passed: map[shardwire.Cue][]int{}}
-	for _, cue := range []shardwire.Cue{shardwire.CueBefore, shardwire.CueAfter} {
-		o.passed[cue] = make([]int, len(shards))
+// Watched says that those must be written in that order too, since a BEFORE trigger could tell, or some may be skipped.
+func NewOrder(shards, owners []int, watched bool) *Order {
+	o := &Order{before: make([][]int, len(shards)), after: make([][]int, len(shards)), passed: make([]int, len(shards)), watched: watched && owners != nil}
+	rows := o.after
+	if o.watched {
+		rows = o.before
 	}
 	for row, shard := range owners {
 		if part := slices.Index(shards, shard); part >= 0 {
-			o.rows[part] = append(o.rows[part], row)
+			rows[part] = append(rows[part], row)
 		}
 	}
 	return o
@@ -36,6 +41,9 @@ func NewOrder(shards, owners []int) *Order {
 
 // Next takes where each part has stopped, and which ran last. It returns -1 once all have ended.
 func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes int64) {
+	for ; o.watched && len(o.after[last]) < stops[last].Queued; o.written++ {
+		o.after[last] = append(o.after[last], o.written)
+	}
 	calling := func(c *shardwire.Callback) bool { return !c.Ended && c.Cue == "" }
 	if calling(stops[last]) {
 		return last, 0
@@ -46,10 +54,11 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part = slices.IndexFunc(stops, func(c *shardwire.Callback) bool { return c.Cue == shardwire.CueStart }); part >= 0 {
 		return part, 0
 	}
-	if part, passes = o.cue(stops, shardwire.CueBefore); part >= 0 {
+	if part, passes = earliestRow(stops, shardwire.CueBefore, o.before, func(i int) int { return stops[i].Row }); part >= 0 {
 		return part, passes
 	}
-	if part, passes = o.cue(stops, shardwire.CueAfter); part >= 0 {
+	if part, passes = earliestRow(stops, shardwire.CueAfter, o.after, func(i int) int { return o.passed[i] }); part >= 0 {
+		o.passed[part] += max(0, int(passes))
 		return part, passes
 	}
 	return earliestDeferred(stops)
@@ -73,14 +82,14 @@ func earliestDeferred(stops []*shardwire.Callback) (part int, lastBatch int64) {
 	return waiting[0], stops[waiting[1]].Batch
 }
 
-// cue picks the part with the first row among those that wait, and lets it through until another has an earlier one.
-func (o *Order) cue(stops []*shardwire.Callback, cue shardwire.Cue) (part int, passes int64) {
+// earliestRow picks the part with the first row among those that wait, and lets it through until another has an earlier one.
+// Passed tells how many of its rows a part has behind it.
+func earliestRow(stops []*shardwire.Callback, cue shardwire.Cue, rows [][]int, passed func(part int) int) (part int, passes int64) {
 	part, first, second := -1, math.MaxInt, math.MaxInt
-	passed := o.passed[cue]
 	for i, stop := range stops {
 		row := math.MaxInt
-		if passed[i] < len(o.rows[i]) {
-			row = o.rows[i][passed[i]]
+		if passed(i) < len(rows[i]) {
+			row = rows[i][passed(i)]
 		}
 		switch {
 		case stop.Ended || stop.Cue != cue:
@@ -93,7 +102,6 @@ func (o *Order) cue(stops []*shardwire.Callback, cue shardwire.Cue) (part int, p
 	if second == math.MaxInt {
 		return part, AllRows
 	}
-	n, _ := slices.BinarySearch(o.rows[part][passed[part]:], second)
-	passed[part] += n
+	n, _ := slices.BinarySearch(rows[part][passed(part):], second)
 	return part, int64(n)
 }

@@ -20,7 +20,11 @@ func (a *Answer) ExpectOutputs(cat *catalog.Catalog, path catalog.Path, sql stri
 	}
 	a.HasRows, a.Columns = outputs != nil, nil
 	for i, output := range outputs {
-		a.Columns = append(a.Columns, plan.Column{Name: cmp.Or(output.Name, "column"+strconv.Itoa(i+1)), Type: cat.BaseType(output.Type)})
+		name := cmp.Or(output.Name, "column"+strconv.Itoa(i+1))
+		if a.Want == routine.WantFirst {
+			name = routine.OutputColumn(i)
+		}
+		a.Columns = append(a.Columns, plan.Column{Name: name, Type: cat.BaseType(output.Type)})
 	}
 	return nil
 }

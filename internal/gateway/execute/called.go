@@ -54,6 +54,7 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
 	env := r.env.forCaller(call)
+	env.Lone = env.Lone && r.query() != nil && (r.query().Command == "DO" || r.query().Command == "CALL")
 	s, q, err := r.x.calledStatement(env, call)
 	if err == nil {
 		err = cmp.Or(c.check(call, q), c.handOverNotes(i, q))
@@ -79,8 +80,8 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 		return s, nil, err
 	}
 	q, ok := s.Plan.Statement.(*plan.Query)
-	if want := routine.Want(call.Want); ok && want == routine.WantInto && q.Locking > 1 {
-		if first := plan.FirstToLock(sql); first != "" {
+	if want := routine.Want(call.Want); ok && (want == routine.WantInto || want == routine.WantFirst) && q.Locking > 1 {
+		if first := plan.FirstRow(sql, actsForEachRow(q) && q.Postpone() == nil); first != "" {
 			if s.Plan, err = x.called.Plan(env.Context, env.Catalog, path, first); err != nil {
 				return s, nil, err
 			}
@@ -98,10 +99,11 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 		if oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID {
 			return s, nil, calls.ErrAnonymous
 		}
-		// A domain would check its value again, even a NULL.
 		if s.ParamTypes = append(s.ParamTypes, oid); call.Values[n] != nil {
 			values[n] = append([]byte{}, *call.Values[n]...)
-		} else {
+		}
+		// A domain would check its value again, even a NULL.
+		if values[n] == nil || !env.Catalog.IsSettled(oid) {
 			s.ParamTypes[n] = env.Catalog.BaseType(oid)
 		}
 		if table, id, ok := routine.OwnTable(call.SQL, n, values[n]); ok {
@@ -131,22 +133,20 @@ func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
 }
 
 // postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
-func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {
+// Lone is as in Env.
+func postponed(want routine.Want, q *plan.Query, lone bool) (p *plan.Postponed, err error) {
 	forEachRow := q.Fetching == plan.RunsForEachRow
 	switch {
-	case want == routine.WantInto || want == routine.WantFirst: // readCalled refuses it if it has a second row
-		if forEachRow && leavesTraces(q) && q.Locking > 1 {
-			p = q.Postpone()
-		}
-		return p, nil
-	case want == routine.WantCursor && q.Fetching > plan.RunsAtOnce, (want == routine.WantLoop || want == routine.WantEach) && forEachRow:
+	case want == routine.WantUnfetched && forEachRow, want == routine.WantBlockLoop && forEachRow && lone:
+	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), want == routine.WantCursor && q.Fetching > plan.RunsAtOnce,
+		(want == routine.WantLoop || want == routine.WantBlockLoop || want == routine.WantEach) && forEachRow:
 		p = q.Postpone()
-	case want != routine.WantUnfetched || !forEachRow:
+	default:
 		return nil, nil
 	}
 	if p == nil {
 		err = sqlerr.Unsupported("Call the function in the loop's body, or after FETCH. If it only reads, declare it STABLE.",
-			"across shards, the query of this loop or cursor would run its volatile function too early")
+			"across shards, this query in stored code would run its volatile function too early")
 	}
 	return p, err
 }
@@ -187,7 +187,7 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err != nil {
 		return "", err
 	}
-	late, err := postponed(answer.Want, q)
+	late, err := postponed(answer.Want, q, env.Lone)
 	if err != nil {
 		return "", err
 	}
@@ -301,6 +301,10 @@ func (c *calling) readCalled(run *Run, answer *calls.Answer, q *plan.Query) (cou
 		}
 	}
 	return 0, nil
+}
+
+func actsForEachRow(q *plan.Query) bool {
+	return q.Fetching == plan.RunsForEachRow && q.Locking > 1 && leavesTraces(q)
 }
 
 // leavesTraces reports whether a query's functions write, notify or take advisory locks.

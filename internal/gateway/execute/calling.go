@@ -109,13 +109,18 @@ func (c *calling) runParts() error {
 		return err
 	}
 	c.marks = slices.Repeat([]calls.Marks{{Txn: c.run.env.txn, Depth: c.run.env.depth}}, len(shards))
-	order := calls.NewOrder(shards, c.run.rowOrder())
+	order := calls.NewOrder(shards, c.run.rowOrder(), c.run.watchesRows())
 	for i, passes := order.Next(c.stops, 0); i >= 0; i, passes = order.Next(c.stops, i) {
 		if err := c.advance(i, passes); err != nil {
 			return err
 		}
 	}
 	return c.unshelveNotes()
+}
+
+// watchesRows reports whether an insert's shards must take turns at writing its rows, and not only at their AFTER triggers.
+func (r *Run) watchesRows() bool {
+	return len(r.jobs) > 0 && (r.jobs[0].statement.Plan.SkipsRows() || r.env.Catalog.FiresBeforeInsert(r.jobs[0].statement.Plan.Reached()))
 }
 
 // advance takes a part from where it has stopped to its next stop.

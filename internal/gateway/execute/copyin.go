@@ -49,7 +49,7 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	if err := r.checkUnchanged(p.Reached...); err != nil {
 		return err
 	}
-	c := &copyIn{execution: execution{run: r}, plan: p, sql: j.statement.Plan.SQL, partOf: make([]int, r.env.Catalog.Shards)}
+	c := &copyIn{execution: execution{run: r}, plan: p, sql: cmp.Or(p.Counted, j.statement.Plan.SQL), partOf: make([]int, r.env.Catalog.Shards)}
 	// Once input has been read, the statement cannot be planned again. So first make sure that
 	// the catalog is current, and wait for any DDL that is changing the table.
 	probe := "SELECT"

@@ -60,6 +60,25 @@ func (p *Plan) Calls() bool {
 	return false
 }
 
+// SkipsRows reports whether a statement that calls may leave out some of the rows that it is given, or update others in their place.
+func (p *Plan) SkipsRows() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return s.skipsRows
+	case *CopyIn:
+		return s.Counted != ""
+	case *Explain:
+		return s.Plan.SkipsRows()
+	}
+	return false
+}
+
+// countingRows returns CopyIn.Counted.
+func (s source) countingRows() string {
+	where := s.find(s.first(), "where")
+	return s.sql[:where.End] + " sluice.admit_row(" + s.rest(s.next(where)) + "\n)"
+}
+
 func (a *analysis) calledTables() shardwire.Tables {
 	return a.catalog.Tables(a.reach.footprint, catalog.CallReads|catalog.CallWrites)
 }

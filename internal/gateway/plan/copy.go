@@ -120,6 +120,9 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	in.Access.Waits |= shardwire.If(in.SetsConstraints, shardwire.Settles)
 	in.Access.Care |= shardwire.If(in.keepsKeys(), shardwire.Sifted)
 	in.ChangesGlobalKeys, in.Calls = a.leavesChecks(), a.reach.Calls
+	if in.Calls && c.WhereClause != nil {
+		in.Counted = s.countingRows()
+	}
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil {

@@ -143,11 +143,12 @@ func (h *hoister) replace(n *pg.Node) {
 	n.Node = &pg.Node_ParamRef{ParamRef: &pg.ParamRef{Number: int32(slices.Index(h.inputs, h.width+i) + 1)}}
 }
 
-// FirstToLock returns a query that locks the rows of one table with LIMIT 1, or "" for any other statement.
-func FirstToLock(sql string) string {
+// FirstRow returns a query with LIMIT 1 if it has no limit, and either acts for its rows or locks those of one table. Otherwise it returns "".
+func FirstRow(sql string, acts bool) string {
 	q := routine.Statement(sql).GetSelectStmt()
-	if q.GetLockingClause() == nil || tree.IsLimited(q) || len(q.FromClause) != 1 || q.FromClause[0].GetRangeVar() == nil || q.WithClause != nil {
+	locks := q.GetLockingClause() != nil && len(q.FromClause) == 1 && q.FromClause[0].GetRangeVar() != nil && q.WithClause == nil
+	if q == nil || q.LimitCount != nil || !acts && !locks {
 		return ""
 	}
-	return sql + "\nLIMIT 1"
+	return sqltext.Split(sql).First.Text + "\nLIMIT 1"
 }

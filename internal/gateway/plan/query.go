@@ -173,7 +173,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	} else if a.writesForEachRow() {
 		q.Locking = a.writingRows(route)
 	}
-	q.Fetching = a.fetching()
+	q.Fetching, q.skipsRows = a.fetching(), q.Calls && tree.Any(node, func(n *pg.Node) bool { return n.GetInsertStmt().GetOnConflictClause() != nil })
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}

@@ -220,7 +220,7 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 			return 0, err
 		}
 	}
-	if alone && !first.stopsWriting() { // which takes a shard several statements
+	if s.env.Lone = !s.inBlock(); alone && !first.stopsWriting() { // which takes a shard several statements
 		s.join(txn.Autocommit)
 	} else {
 		s.join(s.level())

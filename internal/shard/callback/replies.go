@@ -21,7 +21,7 @@ const (
 type report struct {
 	Kind, Ticket string
 	// State is pg_sluice.state.
-	State [7]int64
+	State [11]int64
 	Xid   uint64 `json:",string"`
 	Noted bool
 	Body  struct {
@@ -42,7 +42,7 @@ type report struct {
 }
 
 func (r *report) callback() *shardwire.Callback {
-	return &shardwire.Callback{Standing: r.State[1], Entered: r.State[2], Written: r.State[6] != 0, Noted: r.Noted}
+	return &shardwire.Callback{Standing: r.State[1], Entered: r.State[2], Written: r.State[6] != 0, Noted: r.Noted, Row: int(r.State[9]), Queued: int(r.State[10])}
 }
 
 // call unpacks a report's arguments. It reports false if code has made them up.

@@ -53,7 +53,19 @@ SELECT * FROM note_each(5)
 DELETE FROM log RETURNING k
 SELECT count(*) FROM jobs
 
--- PostgreSQL fetches no rows ahead in these loops, and a shard would.
+-- A function in WHERE runs only up to the first row.
+INSERT INTO log VALUES (7, 1), (7, 2), (7, 3), (7, 4)
+CREATE TABLE tried (n int)
+CREATE FUNCTION attempt(x int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN INSERT INTO tried VALUES (x); PERFORM FROM jobs; RETURN x = 2; END $$
+DO $$ DECLARE x int; BEGIN SELECT n INTO x FROM log WHERE k = 7 AND attempt(n); END $$
+DO $$ DECLARE x int; BEGIN SELECT id INTO x FROM jobs WHERE attempt(id * 0 + 2); END $$
+TABLE tried
+
+-- Outside a transaction block PostgreSQL fetches no rows ahead in a DO block, and never for a declared cursor. A shard would.
+BEGIN
+DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs ORDER BY id LOOP EXIT; END LOOP; END $$
+SELECT count(*) FROM log
+COMMIT
 refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs LOOP EXIT; END LOOP; END $$
 CREATE FUNCTION declared() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN FOR r IN c LOOP EXIT; END LOOP; END $$
 refused: SELECT declared()

@@ -19,3 +19,14 @@ DO $$ DECLARE n int := 0; s text; BEGIN FOR i IN 2..12 LOOP CALL take(i, n, s); 
 SELECT * FROM t
 refused: DO $$ DECLARE s text; BEGIN FOR i IN 1..2 LOOP CALL take(i, 1, s); END LOOP; END $$
 SELECT * FROM t
+
+-- An output may be a row.
+CREATE TYPE item AS (name text, total numeric)
+CREATE TABLE orders (customer int, amount numeric)
+sluice: SELECT create_distributed_table('orders', 'customer')
+INSERT INTO orders SELECT i, i * 10 FROM generate_series(1, 4) i
+CREATE PROCEDURE add_total(who int, INOUT r item) LANGUAGE plpgsql AS $$ BEGIN r.total := (SELECT sum(amount) FROM orders WHERE customer = who); END $$
+CREATE PROCEDURE last_order(who int, OUT n int, OUT o orders) LANGUAGE plpgsql AS $$ BEGIN SELECT * INTO o FROM orders WHERE customer = who; n := who; END $$
+CREATE FUNCTION bills() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r item; o orders; n int; BEGIN FOR i IN 1..5 LOOP
+  r.name := i; CALL add_total(i, r); CALL last_order(i, n, o); RETURN NEXT concat(r, n, o); END LOOP; END $$
+SELECT * FROM bills()

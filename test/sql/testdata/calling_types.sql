@@ -17,6 +17,11 @@ CREATE FUNCTION joined() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r rec
 SELECT * FROM joined()
 ALTER DOMAIN aged ADD CHECK (VALUE < 0) NOT VALID
 SELECT * FROM joined()
+CREATE TABLE former (k int, a int)
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO former VALUES (OLD.k, OLD.a); RETURN NULL; END'
+CREATE TRIGGER keep AFTER UPDATE OF a ON t FOR EACH ROW EXECUTE FUNCTION keep()
+UPDATE t SET a = -1
+TABLE former
 
 INSERT INTO times VALUES (1, '2020-01-02', '2020-03-04 05:06:07.089', '2020-06-01 12:00+00', 1 / 3.0, 1 / 3.0, '{"2020-01-02 03:04+00",NULL}', '[0:1][1:1]={{0.1234567890123456},{NaN}}'),
   (2, '0044-03-15 BC', '0001-01-01 BC', '1800-01-01 00:00+00', 1e308, '-Infinity', '{}', '{Infinity,5e-324,-0}'), (3, 'infinity', '-infinity', '294000-01-01', 'NaN', 1e-40, NULL, NULL)
@@ -50,6 +55,15 @@ CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ <<outer_block>> D
 CREATE TRIGGER stamp AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()
 UPDATE t SET n = 1
 TABLE totals
+
+-- A variable is one parameter however it is spelled, and a function's column can have its name.
+CREATE FUNCTION buckets(bucketSize int) RETURNS SETOF bigint LANGUAGE plpgsql AS $$ BEGIN
+  RETURN QUERY SELECT k / bucketSize + count(*) FROM t GROUP BY k / bucketsize;
+  RETURN QUERY SELECT k / $1 + count(*) FROM t GROUP BY k / buckets."bucketsize";
+  DECLARE bucketSize int := 2; BEGIN RETURN QUERY SELECT sum(k * $1 + bucketSize + 100 * buckets.bucketSize) FROM t; END; END $$
+SELECT * FROM buckets(4)
+CREATE FUNCTION pairs() RETURNS TABLE (key text) LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT key FROM t, jsonb_each_text(to_jsonb(t)); END $$
+error: SELECT * FROM pairs()
 
 -- Triggers keep the order of their rows if only some partitions have them.
 CREATE TABLE p (k int, odd int, n int) PARTITION BY LIST (odd)

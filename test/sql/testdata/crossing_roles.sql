@@ -52,3 +52,13 @@ SET ROLE deleter
 error: DELETE FROM users WHERE id = 5
 RESET ROLE
 DELETE FROM users WHERE id = 5
+
+-- A trigger that does the same for every role needs no right on the children.
+DROP TRIGGER guard ON posts
+REVOKE ALL ON posts FROM deleter
+CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('gone', old.k::text); RETURN NULL; END $$
+CREATE TRIGGER tell AFTER DELETE ON posts FOR EACH ROW EXECUTE FUNCTION tell()
+SET ROLE deleter
+DELETE FROM users WHERE id = 6
+RESET ROLE
+TABLE posts

@@ -39,6 +39,8 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 			switch {
 			case isLabel:
 				return routine.Label
+			case len(parts) == 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return givesColumn(s, parts[0]) }) && bound.Columns[name.GetColumnRef()] != nil:
+				return routine.Column
 			case len(parts) == 1 && isGuessed(bound.Columns[name.GetColumnRef()], parts[0]):
 				return routine.MaybeColumn
 			case bound.Columns[name.GetColumnRef()] != nil:
@@ -51,6 +53,18 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 			return routine.NoColumn
 		}
 	}
+}
+
+// builtinColumns has the columns of the built-in functions whose names variables often share.
+var builtinColumns = map[string][]string{
+	"json_each": {"key", "value"}, "json_each_text": {"key", "value"}, "jsonb_each": {"key", "value"}, "jsonb_each_text": {"key", "value"},
+	"json_array_elements": {"value"}, "json_array_elements_text": {"value"}, "jsonb_array_elements": {"value"}, "jsonb_array_elements_text": {"value"},
+}
+
+// givesColumn reports whether a source is one of those functions, and has such a column.
+func givesColumn(s *scope.Source, name string) bool {
+	f := s.Node.GetRangeFunction()
+	return len(f.GetFunctions()) == 1 && f.Alias.GetColnames() == nil && slices.Contains(builtinColumns[tree.Builtin(f.Functions[0].GetList().Items[0])], name)
 }
 
 // isGuessed reports whether a name was taken for a column only because its source may have any.
