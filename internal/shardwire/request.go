@@ -247,6 +247,9 @@ const (
 	Impatient
 	// Skims leaves out those of the Turns that have a backlog, since the attempt has more to take on other shards.
 	Skims
+	// Belated marks locks for keys across shards that follow their statement's code, which has seen the commits up to View.Since.
+	// It fails with Conflict if one is taken over from a later commit.
+	Belated
 )
 
 // Has reports whether any of the given flags is set.

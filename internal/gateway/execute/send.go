@@ -135,7 +135,9 @@ func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
 	if r.env.Catalog.Deferrable {
 		b.Flags = shardwire.Deferrable
 	}
-	b.More = r.keyWrites.midway
+	if b.More = r.keyWrites.midway; !b.More {
+		b.Flags |= shardwire.Belated
+	}
 	if w := r.keyWrites; w.acting {
 		w.acting, b.Times = false, r.times
 		for i := range parts {

@@ -24,6 +24,9 @@ const (
 // ApplyLockRule follows a Recheck that has said Go. It raises Floor to the commits of the earlier holders of
 // the locks just taken, and checks the statements that ran after a lock. After Doubt it has changed nothing.
 func (l *Ledger) ApplyLockRule(s *Sight, f Findings, doubts Doubts) Verdict {
+	if v := l.judgeBelated(s, doubts); v != Go {
+		return v
+	}
 	if !s.Repeatable() {
 		return Go
 	}
@@ -42,6 +45,32 @@ func (l *Ledger) ApplyLockRule(s *Sight, f Findings, doubts Doubts) Verdict {
 		s.Base.reach = timestamp.Max(s.Base.reach, s.target())
 	}
 	return Go
+}
+
+// judgeBelated is for locks that one server would have taken before some code ran. That code has not seen their later holders, at any level.
+func (l *Ledger) judgeBelated(s *Sight, doubts Doubts) Verdict {
+	if !s.Belated {
+		return Go
+	}
+	var h holders
+	for i := range s.parts {
+		h.add(l.log.lastHolders(&s.parts[i].Touch, nil, s.Since))
+	}
+	switch {
+	case h.last().IsZero(), h.sure.IsZero() && doubts == Cleared:
+		return Go
+	case h.sure.IsZero() && doubts < Upheld:
+		return Doubt
+	}
+	return s.conflict("the statement's triggers or functions ran before the last holder of one of its keys had committed")
+}
+
+// LacksFrom returns the timestamp after which the holders of the statements' locks count.
+func (s *Sight) LacksFrom() timestamp.Timestamp {
+	if s.Belated {
+		return earlier(s.At, s.Since)
+	}
+	return s.At
 }
 
 // followLocks returns the last holders of the statements' locks, and whether one has read without seeing those that it must.
@@ -64,9 +93,12 @@ func (l *Ledger) followLocks(s *Sight, f Findings, cleared bool) (h holders, lac
 			}
 			before = timestamp.Max(floor, could.last())
 		}
-		exempt := p.blind || p.pins && !slices.Contains(f.Empty, i)
+		exempt := p.blind || p.pins && !f.keptNoRow(i)
 		if !exempt && (l.mayLack(s, p, p.Reads, before) || p.rereads && l.mayLack(s, p, p.Reads.Without(p.direct), floor)) {
 			h.add(could)
+			return h, true
+		}
+		if s.Base != nil && p.mayCatch() && l.mayLack(s, p, p.Refers, floor) {
 			return h, true
 		}
 	}

@@ -37,7 +37,7 @@ func (b *Branch) doubts(ended bool) commit.Doubts {
 
 // examine follows a Doubt, and reports whether b has to wait for Examined.
 func (c *Core) examine(b *Branch) bool {
-	view, _, ok := c.Ledger.Snapshot(b.sight.At)
+	view, _, ok := c.Ledger.Snapshot(b.sight.LacksFrom())
 	if !ok {
 		return false
 	}

@@ -121,6 +121,7 @@ func (b *branch) examine() {
 	if !b.working && b.backend != nil {
 		pid = b.backend.PID()
 	}
+	x.Nests = x.Nests || b.job.isStep // PL/pgSQL's blocks do not sign
 	go func() {
 		ctx, cancel := context.WithTimeout(t.ctx, examinationPatience)
 		defer cancel()

@@ -1,7 +1,9 @@
 package takeover
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -74,6 +76,7 @@ func (k *taker) add(t *transaction, q *Question) error {
 func (h *History) taker(q *Question) (*taker, error) {
 	k := &taker{awaited: map[wal.Tuple]shardwire.Modes{}, stored: map[uint32][]event{}, files: map[uint32]bool{}}
 	var err error
+	unfinished := slices.Collect(maps.Values(h.open))
 	for _, t := range h.open {
 		if q.concerns(t) {
 			err = errors.Join(err, k.add(t, q))
@@ -82,9 +85,33 @@ func (h *History) taker(q *Question) (*taker, error) {
 	for i := len(h.ended) - 1; i >= 0 && h.ended[i].ended >= q.Since; i-- {
 		if t := h.ended[i]; t.aborted && q.concerns(t) {
 			err = errors.Join(err, k.add(t, q))
+			unfinished = append(unfinished, t)
 		}
 	}
+	k.followBack(unfinished)
 	return k, err
+}
+
+// followBack extends awaited through updates that have not committed. The taker's own earlier
+// ones may have left another's weaker lock behind, and may be those of any subtransaction.
+func (k *taker) followBack(unfinished []*transaction) {
+	if len(k.awaited) == 0 {
+		return
+	}
+	var updates []*event
+	for _, t := range unfinished {
+		for i := range t.events {
+			if e := &t.events[i]; (e.Action == wal.Update || e.Action == wal.HeapOnlyUpdate) && k.files[e.Old.File] {
+				updates = append(updates, e)
+			}
+		}
+	}
+	slices.SortFunc(updates, func(a, b *event) int { return cmp.Compare(b.at, a.at) })
+	for _, e := range updates {
+		if modes := k.awaited[e.New]; modes != 0 {
+			k.awaited[e.Old] |= modes
+		}
+	}
 }
 
 // Ask answers as far as the WAL can: for rows' locks. It returns the tables whose keys are still to be compared.

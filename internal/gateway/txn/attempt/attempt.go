@@ -147,6 +147,9 @@ type Attempt struct {
 	// guard outlasts transactions, as the locks do that it stands for.
 	guard txid.Key
 	try
+
+	// codeSaw is the timestamp up to which the code of the current statement has seen all commits, or zero if it has read nothing.
+	codeSaw timestamp.Timestamp
 }
 
 // try is the state that each attempt starts afresh.

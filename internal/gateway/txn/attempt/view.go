@@ -351,6 +351,7 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	if v.unshared && v.informed && c.sees && c.Run == a.run {
 		v.own = timestamp.Max(v.own, done.At)
 	}
+	a.noteCode(c, done)
 	if c.Run == nil {
 		a.learnHolders(c, done)
 	}

@@ -266,6 +266,7 @@ func (a *Attempt) sendWave() {
 			req.Then = shardwire.Release
 		}
 	}
+	a.markBelated(r)
 	a.noteSteps(r)
 	a.passHolds(r)
 	w.unheard = len(w.calls)

@@ -1,0 +1,13 @@
+# Updating and then deleting a parent left an orphan
+
+**Found by** a model testing keys across shards.
+
+**How it showed.** A child that was committed after the deleter's snapshot outlived its parent.
+
+**Cause.** The child had locked the version before the deleter's own update. The examiner followed versions back only through committed updates.
+
+**Fix.** It first follows them through updates that have not committed.
+
+**Test.** `TestTakersInCodeAndThroughKeys/own_update` in `test/lockrule`.
+
+**Cost.** An examination walks the events of all open transactions, which the history's limit bounds. It was not timed.
