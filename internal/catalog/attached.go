@@ -153,6 +153,9 @@ func (c *Catalog) useForeignKeys(u *Usage, how use) {
 			touch := c.cascadeTouch(other, r, kinds)
 			u.setOff(Footprint{other.OID: touch})
 			c.useRelation(u, use{relation: other, touch: touch, kinds: Update | Delete})
+			if other == u.named && other.setsDefaults() { // the caller knows only those that its own statement asks for
+				c.useDefaults(u, other)
+			}
 		case kinds&^Insert != 0 && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
 			u.Footprint.Add(Footprint{other.OID: Refers})
 		}

@@ -42,6 +42,8 @@ type Effects struct {
 	Holds bool
 	// Excludes says that this may be a lock on a whole table.
 	Excludes bool
+	// Catches says that it has an exception handler, whose rollback gives up locks. BuildsLock says that its dynamic SQL may be LOCK or TRUNCATE.
+	Catches, BuildsLock bool
 	// Traces says that it may leave something on its backend that outlasts the transaction.
 	Traces bool
 	// Unbounded says that it may use or lock something that no Footprint can list, and AnyTable that this may be any table.
@@ -87,6 +89,8 @@ func (e *Effects) Add(other Effects) {
 	e.RecallsShared = e.RecallsShared || other.RecallsShared
 	e.Holds = e.Holds || other.Holds
 	e.Excludes = e.Excludes || other.Excludes
+	e.Catches = e.Catches || other.Catches
+	e.BuildsLock = e.BuildsLock || other.BuildsLock
 	e.Traces = e.Traces || other.Traces
 	e.Unbounded = e.Unbounded || other.Unbounded
 	e.AnyTable = e.AnyTable || other.AnyTable
@@ -114,6 +118,19 @@ func (e Effects) WritesRows(footprint Footprint) bool {
 	return e.Writes && e.AnyTable
 }
 
+// ClaimShedLocks adds to an Access the locks that such code may take and give up again.
+func (c *Catalog) ClaimShedLocks(a *shardwire.Access, e Effects, f Footprint) {
+	switch {
+	case !e.Catches:
+		return
+	case e.BuildsLock:
+		a.Sheds = shardwire.AllTables
+	case e.Excludes:
+		a.Sheds = c.Tables(f, Shuts)
+	}
+	a.Waits |= shardwire.If(e.AnyTable, shardwire.Undoes)
+}
+
 // Touch is a set of the ways to use a relation's rows.
 type Touch uint16
 
@@ -133,6 +150,8 @@ const (
 	// CallReads and CallWrites are the uses of statements that code hands to the gateway.
 	CallReads
 	CallWrites
+	// Shuts is for the tables that LOCK or TRUNCATE may name.
+	Shuts
 )
 
 // Footprint has the relations that code may use, by OID.

@@ -33,6 +33,11 @@ var reasons = map[string]string{
 	"backend_setval":             "it is setval, likewise",
 	"backend_try_lock":           "it is pg_try_advisory_xact_lock",
 	"backend_try_lock_shared":    "it is pg_try_advisory_xact_lock_shared",
+	"backend_lock":               "it is pg_advisory_xact_lock",
+	"backend_lock_shared":        "it is pg_advisory_xact_lock_shared",
+	"backend_session_lock":       "it is pg_advisory_lock",
+	"backend_session_try":        "it is pg_try_advisory_lock",
+	"backend_session_try_shared": "it is pg_try_advisory_lock_shared",
 	"backend_setting":            "it is current_setting",
 	"backend_receive_id":         "no statement can make its argument",
 	"backend_reg_in":             "these are the input functions of regclass and its kin",
@@ -58,6 +63,7 @@ var reasons = map[string]string{
 	"pg_publication_tables":      "PostgreSQL's view is open too",
 	"pg_drop_replication_slot":   "it checks for REPLICATION",
 
+	"backend_session_lock_shared":        "it is pg_advisory_lock_shared",
 	"pg_replication_slot_advance":        "it checks for REPLICATION",
 	"pg_create_logical_replication_slot": "it checks for REPLICATION",
 

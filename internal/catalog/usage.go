@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -122,6 +123,7 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		// A write may use any default.
 		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code, f),
 		Traces: code.Sets != nil || code.DDL, RecallsShared: c.recallsShared(code), Asks: code.Asks,
+		Catches: code.Catches, BuildsLock: code.Dynamic != "" && lockCommand.MatchString(code.Text()),
 	}
 	if code.AsksSession {
 		u.Add(asksSession)
@@ -162,6 +164,8 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	}
 	return u
 }
+
+var lockCommand = regexp.MustCompile(`(?i)\b(lock|truncate)\s`)
 
 // followsPath reports whether the search path decides which table or function a name in code means.
 func (c *Catalog) followsPath(code *routine.Code) bool {
@@ -218,6 +222,9 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	}
 	if t.Locked {
 		how.touch |= Locks
+	}
+	if code.LocksTables && (t.Excludes || t.Written && !t.Inserted) {
+		how.touch |= Shuts
 	}
 	how.excludes = t.Excludes
 	for _, r := range c.tablesNamed(t) {

@@ -46,12 +46,16 @@ type Access struct {
 	// The code that a write to a reference table sets off reads them on every copy.
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
+	// Sheds has those that its code may lock whole, and give up again by a handler's rollback.
+	Sheds Tables
 
 	// Uses names its tables exactly, with or without Proved, but for those of dynamic SQL. It is not sent: the gateway keeps it for the commit.
 	Uses []TableUse `json:"-" wire:"-"`
 
 	// Row is the one row that it names by a unique key, or zero.
 	Row Row
+	// Keyed takes the place of Row in a savepoint, for a statement that locks its row other than to add to it.
+	Keyed Row
 	// Parents, unless empty, has all the rows that it may lock in Refers.
 	Parents []Row
 	// Seized and Freed are for Named.

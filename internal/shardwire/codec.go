@@ -24,7 +24,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
-	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since, r.View.Tried)
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since, r.View.Tried, r.View.Reached)
 	b = appendBeat(appendNumbers(b, r.View.Pinned, bit(r.AwaitsBeat)), r.Beat)
 	b = appendAttempt(b, r.Attempt)
 	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
@@ -70,6 +70,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.Sure = d.timestamp()
 	r.View.Since = d.timestamp()
 	r.View.Tried = d.timestamp()
+	r.View.Reached = d.timestamp()
 	r.View.Pinned, r.AwaitsBeat, r.Beat = d.number(), d.number() != 0, d.beat()
 	r.Attempt = d.attempt()
 	r.Guard.Session, r.Guard.Seq = d.number(), d.number()
@@ -95,7 +96,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 }
 
 // kindBits is the room for each of an Access's kinds in the one number that carries them.
-const kindBits = 4
+const kindBits = 5
 
 func (a *Access) kinds() [9]*byte {
 	return [...]*byte{
@@ -104,8 +105,8 @@ func (a *Access) kinds() [9]*byte {
 	}
 }
 
-func (a *Access) sets() [10]*Tables {
-	return [...]*Tables{&a.Reads, &a.Direct, &a.Writes, &a.Locks, &a.Refers, &a.Seizes, &a.Named, &a.Removes, &a.Rekeys, &a.Steady}
+func (a *Access) sets() [11]*Tables {
+	return [...]*Tables{&a.Reads, &a.Direct, &a.Writes, &a.Locks, &a.Refers, &a.Seizes, &a.Named, &a.Removes, &a.Rekeys, &a.Steady, &a.Sheds}
 }
 
 // appendAccess leaves out the sets of tables that are empty, and those that repeat the one before.
@@ -121,7 +122,7 @@ func appendAccess(b []byte, a *Access, texts *link.Texts) []byte {
 			present, fresh, last = present|1<<i, fresh|bit(*set != last)<<i, *set
 		}
 	}
-	b = appendNumbers(b, kinds, uint64(a.Row), present, fresh)
+	b = appendNumbers(b, kinds, uint64(a.Row), uint64(a.Keyed), present, fresh)
 	for i, set := range sets {
 		if fresh>>i&1 != 0 {
 			b = appendKnown(b, string(*set), texts)
@@ -135,7 +136,7 @@ func (d *decoder) access(a *Access, texts link.Heard) {
 	for i, kind := range a.kinds() {
 		*kind = byte(kinds >> (1 + i*kindBits) % (1 << kindBits))
 	}
-	a.Keys.All, a.Row = kinds&1 != 0, Row(d.number())
+	a.Keys.All, a.Row, a.Keyed = kinds&1 != 0, Row(d.number()), Row(d.number())
 	present, fresh, last := d.number(), d.number(), NoTables
 	for i, set := range a.sets() {
 		if fresh>>i&1 != 0 {

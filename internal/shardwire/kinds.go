@@ -84,6 +84,8 @@ const (
 	Settles
 	// Nests may take keys in a subtransaction of its own, even if it has NoCode.
 	Nests
+	// Undoes may lock any row or key by dynamic SQL, and give that up again by a handler's rollback.
+	Undoes
 )
 
 // Has reports whether w has any of those ways.

@@ -112,6 +112,8 @@ type View struct {
 	Since timestamp.Timestamp
 	// Tried, under Late, marks a payment. It is Done.HeldAt of the first of its statements' trials, and At is then the attempt's snapshot, if any.
 	Tried timestamp.Timestamp
+	// Reached, in a Request of the commit, is the latest timestamp whose commits the attempt has had to see. A deferred check must not miss those.
+	Reached timestamp.Timestamp
 	// Pinned, under Latest, is the tick of a snapshot that the attempt keeps although this Request does not use it, or zero.
 	Pinned uint64
 	// Seen is what the attempt has seen on this shard. It counts under Movable, and in a check.
@@ -205,7 +207,7 @@ const (
 	// ChangesSchema marks the branch as one that raises the schema version.
 	ChangesSchema
 	// SessionLocks marks a branch that keeps session-level advisory locks. Their next holders
-	// see what was committed up to the Clock of the Request that gives them up.
+	// see what was committed up to the Clock of the Request that gives them up. Done.Floor names the last holder of those that it gets.
 	SessionLocks
 	// Whole says that no later Request of this branch has statements, so
 	// its snapshot need not wait for commits on other keys.

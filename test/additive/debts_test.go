@@ -122,6 +122,22 @@ func TestAnotherUseOfAnOwedRowRestartsTheDebtor(t *testing.T) {
 	})
 }
 
+func TestAKeyedChangeRestartsTheDebtorWhereverItStands(t *testing.T) {
+	const change = "UPDATE accounts SET balance = 0 WHERE id = 1"
+	many := strings.Repeat("UPDATE accounts SET visits = 1 WHERE name = '9'; ", 70)
+	atEachLevel(t, func(k bank) {
+		for _, other := range []string{"SAVEPOINT s; " + change, many + change} {
+			k.a.RunEach("BEGIN", add(1, 1))
+			k.b.RunEach("BEGIN", other, "COMMIT")
+			k.a.Fails("40001", "COMMIT")
+		}
+		k.a.RunEach("BEGIN", add(1, 1))
+		k.b.RunEach("BEGIN; SAVEPOINT s", add(1, 2), "COMMIT")
+		k.a.Run("COMMIT")
+		k.wantBalance(1, 3)
+	})
+}
+
 func TestWorkOnOtherRowsRestartsNoDebtor(t *testing.T) {
 	atEachLevel(t, func(k bank) {
 		for i, other := range []string{"UPDATE accounts SET visits = 1 WHERE name = '9'", "DELETE FROM accounts WHERE name = '9'", "CREATE TABLE other (n int)"} {

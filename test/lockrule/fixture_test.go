@@ -41,11 +41,13 @@ type fixture struct {
 	listsAllWaits bool
 	// described are the actions that the locker has run since the schema last changed.
 	described []*action
+	// refillMore follows refill.
+	refillMore string
 }
 
 func namesFor(number, gateKey, ordersKey int) *strings.Replacer {
 	names := []string{"@k", fmt.Sprint(gateKey), "@e", fmt.Sprint(ordersKey)}
-	for _, name := range strings.Fields("gate child seat read_row lock_row insert_row lock_table lock_number run") {
+	for _, name := range strings.Fields("gate child seat read_row lock_row insert_row lock_table lock_number run host guest badge sell try_sell admit leave") {
 		names = append(names, "@"+name, fmt.Sprint(name, number))
 	}
 	return strings.NewReplacer(names...)

@@ -167,7 +167,7 @@ type outcome struct {
 
 // play runs a scenario, in which the holder ends with COMMIT or ROLLBACK. It calls reach at each moment.
 func (f *fixture) play(s scenario, ending string, reach func(moment)) outcome {
-	f.watcher.Run("%s", f.names.Replace(refill))
+	f.watcher.Run("%s", f.names.Replace(refill+f.refillMore))
 	holder, locker := &client{session: f.holder, names: f.names}, &client{session: f.locker, names: f.names}
 	finishHolder := func() {
 		reach(beforeCommit)

@@ -19,9 +19,9 @@ var (
 // telling is the variant in which most breaches of the rule show.
 var telling = variant{repeatableRead, readsOther, afterAll, inTransaction}
 
-// table returns the scenarios for a placement.
-func table(o *oracle, p placement, random *rand.Rand) (scenarios []scenario) {
-	all, variants := actions(p), variants()
+// table returns the scenarios for some actions.
+func table(o *oracle, all []*action, random *rand.Rand) (scenarios []scenario) {
+	variants := variants()
 	for _, holder := range all {
 		if !o.canHold(holder) {
 			continue
@@ -59,7 +59,10 @@ func (s scenario) chance(conflicts bool) float64 {
 func playTable(t *testing.T, p, shared placement) {
 	t.Parallel()
 	f, o := onCluster(t, startCluster(t, shared, 1), p, 0), newOracle(t)
-	scenarios := table(o, p, rand.New(rand.NewPCG(*seed, uint64(len(p)))))
+	playAll(t, f, o, table(o, actions(p), rand.New(rand.NewPCG(*seed, uint64(len(p))))))
+}
+
+func playAll(t *testing.T, f *fixture, o *oracle, scenarios []scenario) {
 	var strict, restarted int
 	for _, s := range scenarios {
 		f.describe(s)

@@ -50,6 +50,8 @@ type Code struct {
 	// CatchesDuplicates says that it has an exception handler which covers the violation of a unique key or an
 	// exclusion constraint, and CatchesOrphans one for that of a foreign key.
 	CatchesDuplicates, CatchesOrphans bool
+	// Catches says that it has any handler.
+	Catches bool
 	// SetsDefault says that it has the keyword DEFAULT.
 	SetsDefault bool
 	// Notices says that it sends messages other than errors.

@@ -23,13 +23,13 @@ CREATE FUNCTION sluice.failed_try(key bigint[], shared boolean) RETURNS boolean 
 
 -- These are strict, so they stay calls, and cost what the built-in ones do. That keeps their place among a query's conditions.
 CREATE FUNCTION sluice.try_lock(bigint) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
-  RETURN sluice.backend_try_lock($1) OR sluice.failed_try(ARRAY[$1], false);
+  RETURN sluice.backend_try_lock($1) AND sluice.tell_lock(ARRAY[$1], false, false) OR sluice.failed_try(ARRAY[$1], false);
 CREATE FUNCTION sluice.try_lock(integer, integer) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
-  RETURN sluice.backend_try_lock($1, $2) OR sluice.failed_try(ARRAY[$1, $2], false);
+  RETURN sluice.backend_try_lock($1, $2) AND sluice.tell_lock(ARRAY[$1, $2], false, false) OR sluice.failed_try(ARRAY[$1, $2], false);
 CREATE FUNCTION sluice.try_lock_shared(bigint) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
-  RETURN sluice.backend_try_lock_shared($1) OR sluice.failed_try(ARRAY[$1], true);
+  RETURN sluice.backend_try_lock_shared($1) AND sluice.tell_lock(ARRAY[$1], true, false) OR sluice.failed_try(ARRAY[$1], true);
 CREATE FUNCTION sluice.try_lock_shared(integer, integer) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
-  RETURN sluice.backend_try_lock_shared($1, $2) OR sluice.failed_try(ARRAY[$1, $2], true);
+  RETURN sluice.backend_try_lock_shared($1, $2) AND sluice.tell_lock(ARRAY[$1, $2], true, false) OR sluice.failed_try(ARRAY[$1, $2], true);
 
 -- As for nextval, the planner puts these bodies in place of the built-in functions.
 CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_xact_lock(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_lock($1);

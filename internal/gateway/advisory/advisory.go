@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -83,6 +84,8 @@ type Locks struct {
 	held Held
 	// backend is the process id of txn's backend, once it has been granted a lock.
 	backend string
+	// lastHolder is no earlier than the commits of all who held its locks before it.
+	lastHolder timestamp.Timestamp
 	// lost says that the session had locks when txn ended, and has not given all of those up since.
 	lost bool
 }
@@ -120,6 +123,13 @@ func (l *Locks) Backend() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.backend
+}
+
+// LastHolder returns a timestamp that is no earlier than the commits of all who held the session's locks before it.
+func (l *Locks) LastHolder() timestamp.Timestamp {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lastHolder
 }
 
 // ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
@@ -205,6 +215,7 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 			return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
 		}
 		l.held[lock], l.backend = 1, row[1]
+		l.lastHolder = timestamp.Max(l.lastHolder, l.txn.LastHolder())
 		return true, nil
 	}
 	return false, err

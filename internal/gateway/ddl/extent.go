@@ -28,6 +28,7 @@ func (c *change) claiming(u catalog.Usage) shardwire.Statement {
 	s.Access.Waits |= shardwire.If(u.SetsConstraints, shardwire.Settles)
 	s.Access.Seizes, s.Access.Removes, s.Access.Rekeys = tables(catalog.Seizes), tables(catalog.Removes), tables(catalog.Rekeys)
 	s.Access.Locks = tables(catalog.Locks)
+	c.before.ClaimShedLocks(&s.Access, u.Effects, u.Footprint)
 	return s
 }
 

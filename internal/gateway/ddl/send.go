@@ -82,7 +82,7 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 
 // runsQuery reports whether the client's statement may read rows, which the transaction's snapshot must then decide.
 func (c *change) runsQuery() bool {
-	return c.relayed || c.fires || c.Tree.GetDoStmt() != nil && !c.rowless ||
+	return c.relayed || c.fires || c.temporary && c.looksUpForTemporary() || c.Tree.GetDoStmt() != nil && !c.rowless ||
 		c.Tree.GetCreateTableAsStmt() != nil || c.Tree.GetRefreshMatViewStmt() != nil || c.Tree.GetSelectStmt().GetIntoClause() != nil
 }
 

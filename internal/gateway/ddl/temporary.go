@@ -128,6 +128,13 @@ func (c *change) mayRunCodeOnRows() bool {
 	return false
 }
 
+// looksUpForTemporary reports whether that function may read other tables.
+func (c *change) looksUpForTemporary() bool {
+	return c.mayRunCodeOnRows() && slices.ContainsFunc(c.before.UserFunctions(), func(f *catalog.Function) bool {
+		return !f.Trigger && (f.AnyTable || len(f.Footprint) > 0)
+	})
+}
+
 // noteTemporaryCode takes in the row of selectTemporaryCode.
 func (c *change) noteTemporaryCode(row []string) {
 	u := c.before.Analyze(row[1])

@@ -208,6 +208,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	if r.Notifies {
 		access.Writes.Add(shardwire.Notifications)
 	}
+	a.catalog.ClaimShedLocks(&access, r.Effects, r.footprint)
 	access.Proof, access.Uses = r.proof(access.Locks), a.uses()
 	return access
 }

@@ -32,7 +32,7 @@ func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 	options := txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
 	got, err := s.locks.Lock(s.env.Context, options, lock, wait)
 	if got && s.inTxn {
-		s.txn.SeeCommitted()
+		s.txn.SeeCommitted(s.locks.LastHolder())
 	}
 	return got, err
 }

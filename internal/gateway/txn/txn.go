@@ -208,11 +208,18 @@ func (t *Txn) BeginWrite() {
 func (t *Txn) Resend() { t.options.Flags |= shardwire.Resent }
 
 // SeeCommitted follows a lock that the session took outside the transaction. Later
-// statements see everything that has been committed by now, or the transaction restarts.
-func (t *Txn) SeeCommitted() {
+// statements see the commits up to that of its last holder, or the transaction restarts.
+func (t *Txn) SeeCommitted(holder timestamp.Timestamp) {
 	t.mu.Lock()
 	defer t.unlock()
-	t.core.SeeCommitted()
+	t.core.SeeCommitted(holder)
+}
+
+// LastHolder returns that timestamp, in the transaction that has taken the lock.
+func (t *Txn) LastHolder() timestamp.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.LastHolder()
 }
 
 // Savepoint sets a savepoint, with no I/O.

@@ -9,12 +9,19 @@ import (
 // maxTouches is how many touches a Footprint tells apart. Later ones are merged, by their Mode.
 const maxTouches = 64
 
+// maxKeyed is how many rows of those it can name, which takes 128 KiB.
+const maxKeyed = 1 << 14
+
 // Footprint is what a transaction has written and locked on a shard.
 type Footprint struct {
 	touches []Touch
 	// writes and locks sum the touches up, so that most comparisons end at once.
 	writes, locks shardwire.Tables
 	advisory      []Advisory
+	// unlocked is the end of advisory: the locks that its code has taken for the session, and so may have given up after working under them.
+	unlocked Grants
+	// keyed has the rows that merged touches have locked by their keys. Past maxKeyed it stands for all.
+	keyed []shardwire.Row
 	// emptied has the tables that its code may have truncated.
 	emptied shardwire.Tables
 	// cover, if set, is all that is known of a transaction from an earlier term, and confines the sets.
@@ -31,6 +38,8 @@ func (f *Footprint) Add(t Touch) {
 	f.locks.Add(t.Refers)
 	for i := maxTouches; i < len(f.touches); i++ {
 		if merged := &f.touches[i]; merged.Mode == t.Mode && merged.unproved == t.unproved {
+			f.keepKeyed(merged.keyed)
+			f.keepKeyed(t.keyed)
 			*merged = merged.widened(&t)
 			return
 		}
@@ -38,13 +47,26 @@ func (f *Footprint) Add(t Touch) {
 	f.touches = append(f.touches, t)
 }
 
+func (f *Footprint) keepKeyed(row shardwire.Row) {
+	if row != 0 && len(f.keyed) <= maxKeyed {
+		f.keyed = append(f.keyed, row)
+	}
+}
+
 // AddLocks widens f by all the locks that its transaction holds now.
 func (f *Footprint) AddLocks(l *Locks) {
 	for _, t := range l.touches() {
 		f.Add(t)
 	}
-	f.advisory = l.Advisory
+	f.advisory = slices.Concat(l.Advisory, f.unlocked)
 	f.emptied.Add(l.Emptied)
+}
+
+// AddUnlocked widens f by session-level locks of its code.
+func (f *Footprint) AddUnlocked(locks Grants) {
+	held := f.advisory[:len(f.advisory)-len(f.unlocked)]
+	f.unlocked.Add(locks...)
+	f.advisory = slices.Concat(held, f.unlocked)
 }
 
 // Listed says that AddLocks has been given all the locks of the statements so far.
@@ -116,7 +138,7 @@ func (f *Footprint) writesAny(tables shardwire.Tables) bool {
 
 // WithoutWrites returns f for a transaction that turned out to write nothing.
 func (f *Footprint) WithoutWrites() Footprint {
-	locks := Footprint{advisory: f.advisory}
+	locks := Footprint{advisory: f.advisory, keyed: f.keyed}
 	for _, t := range f.touches {
 		t.Writes = ""
 		locks.Add(t)

@@ -177,7 +177,7 @@ func (x *index) add(e *Entry, exactly bool) {
 		}
 	}
 	for _, lock := range e.advisory {
-		if exactly {
+		if exactly && lock != everyAdvisory {
 			x.young.raise(lock.place(), 0, e.At)
 			x.young.advisory = timestamp.Max(x.young.advisory, e.At)
 		} else {

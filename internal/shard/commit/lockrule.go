@@ -42,7 +42,7 @@ func (l *Ledger) ApplyLockRule(s *Sight, f Findings, doubts Doubts) Verdict {
 	}
 	s.Floor = timestamp.Max(s.Floor, h.last())
 	if s.Base != nil {
-		s.Base.reach = timestamp.Max(s.Base.reach, s.target())
+		s.Base.Reach(s.target())
 	}
 	return Go
 }
@@ -83,7 +83,7 @@ func (l *Ledger) followLocks(s *Sight, f Findings, cleared bool) (h holders, lac
 			h.possible = timestamp.Timestamp{}
 		}
 		floor := h.last()
-		if p.code && (p.Locks != "" || p.Seizes != "" || p.Rekeys != "" || p.settles || f.Locks != nil && f.Locks.any()) {
+		if p.code && (p.Locks != "" || p.Seizes != "" || p.Rekeys != "" || p.settles || f.Locks != nil && f.Locks.any() || p.hidden != nil && (f.Granted != nil || p.sheds())) {
 			before = timestamp.Max(before, floor)
 		}
 		var could holders
@@ -114,6 +114,12 @@ func (l *Ledger) holdersFor(s *Sight, p *part, f Findings) holders {
 	if p.Mode.OnTable() { // its Reads are those of LOCK IN ACCESS SHARE MODE
 		h.note(surely, l.tables.unreadable.after(p.Reads, s.At))
 	}
+	if p.hidden != nil {
+		h.add(l.log.lastHolders(&Touch{}, f.Granted, s.At))
+	}
+	if p.sheds() {
+		h.add(l.shedHolders(p.hidden, s.At))
+	}
 	if f.Locks != nil && p.meetsLocks {
 		for _, t := range f.Locks.touches() {
 			h.add(l.log.lastHolders(&t, nil, s.At))
@@ -125,6 +131,20 @@ func (l *Ledger) holdersFor(s *Sight, p *part, f Findings) holders {
 		h.note(surely, l.tables.lastHolder(f.TableLocks))
 	}
 	return h
+}
+
+// shedHolders is lastHolders for the locks that a handler's rollback may have taken off PostgreSQL's list.
+func (l *Ledger) shedHolders(a *shardwire.Access, from timestamp.Timestamp) holders {
+	h := l.log.lastHolders(&Touch{Keys: allKeys, Locks: a.Sheds, Mode: shardwire.AccessExclusive}, nil, from)
+	if all := shardwire.AllTables; a.Waits.Has(shardwire.Undoes) {
+		h.add(l.log.lastHolders(&Touch{Keys: allKeys, Locks: all, Mode: shardwire.ForUpdate, Seizes: all}, nil, from))
+	}
+	return h
+}
+
+// SessionHolder returns the last commit that held any of some advisory locks which a session has got, or zero.
+func (l *Ledger) SessionHolder(locks Grants) timestamp.Timestamp {
+	return l.log.lastHolder(&Touch{}, locks, timestamp.Timestamp{})
 }
 
 // lastCloser is log.lastCloser, by PostgreSQL's list where only that can tell.

@@ -9,7 +9,11 @@ import (
 const maxTried = 1 << 16
 
 // trials has the rows on which additions may be owed. A debt keeps no snapshot, so the log may soon know its row only by its table.
-type trials struct{ young, old map[shardwire.Row]watch }
+type trials struct {
+	young, old map[shardwire.Row]watch
+	// swamped is the last commit that locked more rows by their keys than it could name.
+	swamped timestamp.Timestamp
+}
 
 // watch says since when a row has been watched, and when a commit last named it for anything but an addition.
 type watch struct{ since, disturbed timestamp.Timestamp }
@@ -31,10 +35,20 @@ func (t *trials) put(row shardwire.Row, w watch) {
 
 func (t *trials) noteCommit(e *Entry) {
 	for i := 0; t.young != nil && i < len(e.touches); i++ {
-		touch := &e.touches[i]
-		if w, watched := t.find(touch.Row); watched && !touch.adds {
-			t.put(touch.Row, watch{w.since, timestamp.Max(w.disturbed, e.At)})
-		}
+		t.disturb(e.touches[i].keyed, e.At)
+	}
+	for _, row := range e.keyed {
+		t.disturb(row, e.At)
+	}
+	if len(e.keyed) > maxKeyed {
+		t.swamped = timestamp.Max(t.swamped, e.At)
+	}
+	e.keyed = nil // the log keeps e for long
+}
+
+func (t *trials) disturb(row shardwire.Row, at timestamp.Timestamp) {
+	if w, watched := t.find(row); watched {
+		t.put(row, watch{w.since, timestamp.Max(w.disturbed, at)})
 	}
 }
 
@@ -58,7 +72,7 @@ func (l *Ledger) Disturbed(owed []shardwire.Statement, tried timestamp.Timestamp
 		}
 		first = earlier(first, w.since)
 	}
-	return tried.Less(first)
+	return tried.Less(first) || tried.Less(l.trials.swamped)
 }
 
 // LastTaker returns the last commit above from that held any lock of s's statements, those that only added included, or zero.

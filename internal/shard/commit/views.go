@@ -20,6 +20,9 @@ type Base struct {
 	reach timestamp.Timestamp
 }
 
+// Reach notes that the branch's attempt has had to see the commits up to a timestamp.
+func (b *Base) Reach(at timestamp.Timestamp) { b.reach = timestamp.Max(b.reach, at) }
+
 type pin struct {
 	view  snapshot.View
 	until time.Duration

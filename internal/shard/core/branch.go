@@ -204,6 +204,9 @@ func (c *Core) accept(b *Branch, r *shardwire.Request) {
 	c.proveRequest(b)
 	c.noteUnlocks(b)
 	b.noteNominalLocks()
+	if base := b.txn.base; base != nil {
+		base.Reach(r.View.Reached)
+	}
 	if r.Flags.Has(shardwire.SessionLocks) {
 		c.keepers[r.Attempt.Key] = b
 	}

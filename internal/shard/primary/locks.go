@@ -3,11 +3,9 @@ package primary
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/fnv"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
-	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -39,9 +37,7 @@ func noteLock(result *core.Result, row pgwire.Message) {
 	name, tag, emptied, claimed := fourValues(row)
 	locks, mode := result.Locks, cmp.Or(lockModes[string(name)], shardwire.AccessExclusive)
 	if tag != nil {
-		hash := fnv.New64a()
-		_, _ = hash.Write(tag) // it never fails
-		locks.Advisory = append(locks.Advisory, commit.Advisory{Key: hash.Sum64(), Shared: mode == shardwire.Share})
+		locks.Advisory = append(locks.Advisory, advisoryLock(tag, mode == shardwire.Share))
 		return
 	}
 	if claimed != nil && len(claimed) == 0 && mode == shardwire.AccessExclusive {

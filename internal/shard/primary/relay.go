@@ -87,6 +87,7 @@ func (x *relay) read() {
 			return
 		case kind == 'E':
 			x.failed(current, sqlerr.Decode(m.Body()))
+		case kind == 'N' && x.noteGrant(m):
 		case callback.IsReport(m):
 			x.refuseCall(m)
 		case current >= 0:
@@ -212,6 +213,7 @@ func (x *relay) ownCompleted(current step, m pgwire.Message) {
 
 func (x *relay) failed(current step, e *sqlerr.Error) {
 	x.stopped = x.stopped || e.SeverityUnlocalized == "ERROR" || x.at < slices.Index(x.steps, ends)
+	e.Where = withoutLockWrapper(e.Where)
 	f := classify(e)
 	if x.t.ShowsCut(x.t.ctx, e.File, e.Message) {
 		f = damaged(e)

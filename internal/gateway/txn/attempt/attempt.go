@@ -150,6 +150,8 @@ type Attempt struct {
 
 	// codeSaw is the timestamp up to which the code of the current statement has seen all commits, or zero if it has read nothing.
 	codeSaw timestamp.Timestamp
+	// lastHolder is for LastHolder.
+	lastHolder timestamp.Timestamp
 }
 
 // try is the state that each attempt starts afresh.

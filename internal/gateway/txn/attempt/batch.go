@@ -211,6 +211,9 @@ func (a *Attempt) Send(r *Run) error {
 		}
 		if a.savepoints.resumable() {
 			// A rollback to the savepoint unlocks the row, while its turn would stay.
+			if !s.Adds() {
+				s.Access.Keyed = cmp.Or(s.Turn(), s.Access.Keyed)
+			}
 			s.Access.Row = 0
 			s.Access.Grip &^= shardwire.Pointed
 		}

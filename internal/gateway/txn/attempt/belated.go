@@ -19,9 +19,7 @@ func (a *Attempt) noteCode(c *Call, done *shardwire.Done) {
 		return
 	}
 	saw := timestamp.Max(timestamp.Max(c.request.View.At, c.request.View.Floor), done.At)
-	if a.codeSaw.IsZero() || !saw.IsZero() && saw.Less(a.codeSaw) {
-		a.codeSaw = saw
-	}
+	a.codeSaw = earliest(a.codeSaw, saw)
 }
 
 func calledFor(s *shardwire.Statement) bool { return s.Nesting != nil && s.Nesting.Caller != "" }
@@ -37,9 +35,7 @@ func (a *Attempt) markBelated(r *Run) {
 	for _, c := range r.wave.calls {
 		if c.changes && !c.sees && !a.codeSaw.IsZero() {
 			c.request.Flags |= shardwire.Belated
-			if since := &c.request.View.Since; since.IsZero() || a.codeSaw.Less(*since) {
-				*since = a.codeSaw
-			}
+			c.request.View.Since = earliest(c.request.View.Since, a.codeSaw)
 		}
 	}
 }

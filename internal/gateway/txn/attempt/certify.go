@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/commit"
@@ -55,7 +56,33 @@ func (a *Attempt) mayUndo(r *Run) bool {
 }
 
 func (a *Attempt) certification(shard int, at timestamp.Timestamp) shardwire.View {
-	return shardwire.View{Mode: shardwire.Certify, At: a.view.at, Floor: at, Seen: a.view.seenOn(shard)}
+	return shardwire.View{Mode: shardwire.Certify, At: earliest(a.view.at, a.view.lookedUp), Floor: at, Seen: a.view.seenOn(shard)}
+}
+
+// noteLookups counts what the functions of Blind DDL have read. They saw their branch's state, and not the attempt's snapshot.
+func (a *Attempt) noteLookups(c *Call) {
+	v := &a.view
+	if v.altering.IsZero() && c.request.Flags.Has(shardwire.ChangesSchema) {
+		v.altering = a.env.Clock()
+	}
+	for i := range c.request.Statements {
+		s := &c.request.Statements[i]
+		if !s.Blind() || !s.Access.LocksTables() || s.Access.Steady == "" {
+			continue
+		}
+		v.see(c.shard, shardwire.Access{Proof: shardwire.Proved, Keys: shardwire.Keys{All: true}, Reads: s.Access.Steady})
+		if v.lookedUp = earliest(v.lookedUp, cmp.Or(v.at, v.altering)); c.stream.kind == imported {
+			v.lookedUp = earliest(v.lookedUp, c.stream.base)
+		}
+	}
+}
+
+// earliest passes over a timestamp that is zero.
+func earliest(a, b timestamp.Timestamp) timestamp.Timestamp {
+	if a.IsZero() || !b.IsZero() && b.Less(a) {
+		return b
+	}
+	return a
 }
 
 // certify carries out commit.Certify.

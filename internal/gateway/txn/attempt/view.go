@@ -17,6 +17,8 @@ type view struct {
 	at, floor timestamp.Timestamp
 	// unlocked is the latest Done.Unlocked, and passing the one that the snapshot is being moved to.
 	unlocked, passing timestamp.Timestamp
+	// altering is from before the attempt's first change of the schema, and lookedUp from before all that the functions of its DDL have read.
+	altering, lookedUp timestamp.Timestamp
 	// late leaves the snapshot to the first statement that needs one.
 	late bool
 	// anchor follows a transaction that starts with LOCK TABLE, and settings are those that it locked with.
@@ -141,10 +143,15 @@ func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.miss
 func (a *Attempt) SawAfterWriting() bool { return a.view.sawLater || a.view.missed }
 
 // SeeCommitted applies the lock rule to a lock that was taken elsewhere: later statements
-// see everything that has been committed by now, or the transaction restarts.
-func (a *Attempt) SeeCommitted() {
-	a.view.stale = a.level == RepeatableRead && !a.view.at.IsZero()
+// see the commits up to that of its last holder, or the transaction restarts.
+func (a *Attempt) SeeCommitted(holder timestamp.Timestamp) {
+	if a.level == RepeatableRead && !a.view.at.IsZero() {
+		a.view.floor = timestamp.Max(a.view.floor, holder)
+	}
 }
+
+// LastHolder returns what to pass to SeeCommitted for the SessionLocks that this attempt got last.
+func (a *Attempt) LastHolder() timestamp.Timestamp { return a.lastHolder }
 
 // Heard notes that a call's shard has taken its snapshot.
 func (a *Attempt) Heard(c *Call) {
@@ -352,6 +359,9 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 		v.own = timestamp.Max(v.own, done.At)
 	}
 	a.noteCode(c, done)
+	if a.flags.Has(shardwire.SessionLocks) {
+		a.lastHolder = cmp.Or(done.Floor, a.lastHolder)
+	}
 	if c.Run == nil {
 		a.learnHolders(c, done)
 	}
@@ -377,6 +387,7 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	}
 	if done.Failure != shardwire.StaleSchema && a.options.Serializable {
 		a.noteUndone(c, done.Failure == shardwire.Failed)
+		a.noteLookups(c)
 	}
 }
 

@@ -130,10 +130,9 @@ func TestLateMissIsFollowedByAFreshTick(t *testing.T) {
 func TestSessionLockRaisesTheFloor(t *testing.T) {
 	s := newScript(t, RepeatableRead)
 	s.ran(read(0, tableB))
-	s.SeeCommitted()
+	s.SeeCommitted(at(20))
 	s.batch(read(0, tableA))
-	s.ticked(20)
-	s.expect("tick", "0: movable at=10 floor=20 seen=1 [read] release")
+	s.expect("0: movable at=10 floor=20 seen=1 [read] release")
 }
 
 func TestReadCommittedHoldsOnlyWhereItNeedsItsBranch(t *testing.T) {

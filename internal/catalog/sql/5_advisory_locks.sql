@@ -1,0 +1,57 @@
+-- The next holder of an advisory lock must see what the earlier ones committed. Code can give one up before the node lists
+-- its backend's locks, by an unlock or by a handler's rollback. So each is told to the node as it is granted.
+
+CREATE FUNCTION sluice.backend_lock(bigint) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_xact_lock_int8';
+CREATE FUNCTION sluice.backend_lock(integer, integer) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_xact_lock_int4';
+CREATE FUNCTION sluice.backend_lock_shared(bigint) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_xact_lock_shared_int8';
+CREATE FUNCTION sluice.backend_lock_shared(integer, integer) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_xact_lock_shared_int4';
+CREATE FUNCTION sluice.backend_session_lock(bigint) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_lock_int8';
+CREATE FUNCTION sluice.backend_session_lock(integer, integer) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_lock_int4';
+CREATE FUNCTION sluice.backend_session_lock_shared(bigint) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_lock_shared_int8';
+CREATE FUNCTION sluice.backend_session_lock_shared(integer, integer) RETURNS void LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_lock_shared_int4';
+CREATE FUNCTION sluice.backend_session_try(bigint) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_int8';
+CREATE FUNCTION sluice.backend_session_try(integer, integer) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_int4';
+CREATE FUNCTION sluice.backend_session_try_shared(bigint) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_shared_int8';
+CREATE FUNCTION sluice.backend_session_try_shared(integer, integer) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_shared_int4';
+
+-- It gives true. No setting keeps INFO from the node, which passes this one on to nobody.
+CREATE FUNCTION sluice.tell_lock(key bigint[], shared boolean, for_session boolean) RETURNS boolean LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
+BEGIN
+  RAISE INFO '% % %', key, shared, for_session USING ERRCODE = 'SL0CK';
+  RETURN true;
+END $$;
+
+CREATE FUNCTION sluice.await_advisory(key bigint, shared boolean, for_session boolean) RETURNS void LANGUAGE plpgsql STRICT PARALLEL RESTRICTED COST 1 AS $$
+DECLARE
+  told boolean;
+BEGIN
+  told := CASE WHEN for_session AND shared THEN sluice.backend_session_lock_shared(key) WHEN for_session THEN sluice.backend_session_lock(key)
+    WHEN shared THEN sluice.backend_lock_shared(key) ELSE sluice.backend_lock(key) END IS NOT NULL AND sluice.tell_lock(ARRAY[key], shared, for_session);
+END $$;
+
+CREATE FUNCTION sluice.await_advisory(high integer, low integer, shared boolean, for_session boolean) RETURNS void LANGUAGE plpgsql STRICT PARALLEL RESTRICTED COST 1 AS $$
+DECLARE
+  told boolean;
+BEGIN
+  told := CASE WHEN for_session AND shared THEN sluice.backend_session_lock_shared(high, low) WHEN for_session THEN sluice.backend_session_lock(high, low)
+    WHEN shared THEN sluice.backend_lock_shared(high, low) ELSE sluice.backend_lock(high, low) END IS NOT NULL AND sluice.tell_lock(ARRAY[high, low], shared, for_session);
+END $$;
+
+CREATE FUNCTION sluice.try_for_session(key bigint, shared boolean) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
+  RETURN CASE WHEN shared THEN sluice.backend_session_try_shared(key) ELSE sluice.backend_session_try(key) END AND sluice.tell_lock(ARRAY[key], shared, true);
+CREATE FUNCTION sluice.try_for_session(high integer, low integer, shared boolean) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED COST 1
+  RETURN CASE WHEN shared THEN sluice.backend_session_try_shared(high, low) ELSE sluice.backend_session_try(high, low) END AND sluice.tell_lock(ARRAY[high, low], shared, true);
+
+-- As for nextval, the planner puts these bodies in place of the built-in functions.
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_xact_lock(bigint) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, false, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_xact_lock(integer, integer) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, $2, false, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_xact_lock_shared(bigint) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, true, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_xact_lock_shared(integer, integer) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, $2, true, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_lock(bigint) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, false, true);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_lock(integer, integer) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, $2, false, true);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_lock_shared(bigint) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, true, true);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_lock_shared(integer, integer) RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.await_advisory($1, $2, true, true);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, $2, false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock_shared(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, true);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock_shared(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, $2, true);

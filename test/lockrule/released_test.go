@@ -1,0 +1,116 @@
+package lockrule
+
+import (
+	"cmp"
+	"errors"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// The lock is gone by the time that the statement ends.
+func TestLocksThatCodeGivesUp(t *testing.T) {
+	const count = "n := (SELECT count(*) FROM sales);"
+	undone := func(lock string) string {
+		return "BEGIN " + lock + count + " RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;"
+	}
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	holder, taker := c.Session(t, 0), c.Session(t, 0)
+	holder.Run("CREATE TABLE sales (n int); CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+	for _, k := range []struct {
+		name, holds, body string
+		// stranger holds another lock, and so must not restart the taker.
+		stranger string
+	}{
+		{"unlocked", "SELECT pg_advisory_xact_lock(-7)", "PERFORM pg_advisory_lock(-7);" + count + "PERFORM pg_advisory_unlock(-7);", "SELECT pg_advisory_xact_lock(7)"},
+		{"tried", "SELECT pg_advisory_xact_lock(-1, -2)", "IF pg_try_advisory_lock(-1, -2) THEN " + count + "PERFORM pg_advisory_unlock_all(); END IF;", "SELECT pg_advisory_xact_lock(-2, -1)"},
+		{"shared", "SELECT pg_advisory_xact_lock(7)", "PERFORM pg_advisory_lock_shared(7);" + count + "PERFORM pg_advisory_unlock_shared(7);", "SELECT pg_advisory_xact_lock_shared(7)"},
+		{"holder unlocks too", "SELECT taken()", "PERFORM pg_advisory_lock(7);" + count + "PERFORM pg_advisory_unlock(7);", "SELECT pg_advisory_xact_lock(8)"},
+		{"among many", "SELECT pg_advisory_xact_lock(2000)", "PERFORM pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 2000) g;" + count, ""},
+		{"advisory lock undone", "SELECT pg_advisory_xact_lock(7)", undone("PERFORM pg_advisory_xact_lock(7);"), "SELECT pg_advisory_xact_lock(8)"},
+		{"try undone", "SELECT pg_advisory_xact_lock(7, 8)", undone("PERFORM pg_try_advisory_xact_lock(7, 8);"), "SELECT pg_advisory_xact_lock(8)"},
+		{"table's lock undone", "UPDATE events SET id = 1", undone("LOCK events;"), "SELECT"},
+		{"dynamic table's lock undone", "UPDATE events SET id = 1", undone("EXECUTE 'LOCK events';"), ""},
+		{"dynamic row's lock undone", "SELECT FROM events FOR UPDATE", undone("EXECUTE 'SELECT FROM events FOR UPDATE';"), "SELECT"},
+	} {
+		t.Run(k.name, func(t *testing.T) {
+			holder.Run("CREATE OR REPLACE FUNCTION taken() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN %s RETURN n; END$$", k.body)
+			play := func(holds string) (string, error) {
+				holder.Run("DELETE FROM sales")
+				taker.Run("BEGIN; INSERT INTO sales SELECT 1 FROM sales") // which fixes the branch's snapshot
+				defer taker.Run("ROLLBACK")
+				holder.Run("BEGIN; %s; INSERT INTO sales VALUES (1); COMMIT", holds)
+				return taker.Try("SELECT taken()")
+			}
+			if got, err := play(k.holds); got != "1" && testcluster.SQLState(err) != restart {
+				t.Errorf("after the holder's sale it counted %q (%v)", got, err)
+			}
+			if k.stranger == "" {
+				return
+			}
+			if got, err := play(k.stranger); got != "0" {
+				t.Errorf("after a stranger's sale it counted %q (%v)", got, err)
+			}
+		})
+	}
+}
+
+func TestAWaitForAnAdvisoryLockEndsWithNoContext(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	holder, taker := c.Session(t, 0), c.Session(t, 0)
+	holder.Run("BEGIN; SELECT pg_advisory_xact_lock(7)")
+	taker.Run("SET lock_timeout = 50")
+	_, err := taker.Try("SELECT pg_advisory_xact_lock_shared(7)")
+	if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "55P03" || e.Where != "" {
+		t.Errorf("got %#v", err)
+	}
+}
+
+func TestASessionsLockShowsOnlyItsHolders(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	other, taker := c.Session(t, 0), c.Session(t, 0)
+	other.Run("CREATE TABLE sales (id int); SELECT create_distributed_table('sales', 'id')")
+	const count = "SELECT count(*) FROM sales"
+	for i, lock := range []string{"pg_advisory_xact_lock", "pg_advisory_lock"} {
+		for _, k := range []struct {
+			key  int
+			want string
+		}{{100 + i, "0"}, {i, restart}} {
+			other.Run("DELETE FROM sales")
+			taker.Run("BEGIN; " + count)
+			other.Run("BEGIN; SELECT %s(%d); INSERT INTO sales VALUES (1); COMMIT; SELECT pg_advisory_unlock_all()", lock, k.key)
+			taker.Run("SELECT pg_advisory_lock(%d)", i)
+			got, err := taker.Try(count)
+			if got = cmp.Or(testcluster.SQLState(err), got); got != k.want {
+				t.Errorf("after another's %s(%d), the taker of %d got %s, want %s", lock, k.key, i, got, k.want)
+			}
+			taker.Run("ROLLBACK; SELECT pg_advisory_unlock_all()")
+		}
+	}
+}
+
+func TestADeferredKeySeesTheParentThatWasRead(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	other, taker := c.Session(t, 0), c.Session(t, 0)
+	other.Run(`CREATE TABLE carts (id int PRIMARY KEY); CREATE TABLE items (id int REFERENCES carts DEFERRABLE INITIALLY DEFERRED);
+		SELECT create_distributed_table('carts', 'id'); SELECT create_distributed_table('items', 'id')`)
+	cart := other.Int("SELECT min(g) FROM generate_series(1, 99) g WHERE sluice.shard_of(g) = 1")
+	for _, level := range []string{"REPEATABLE READ", "SERIALIZABLE"} {
+		other.Run("DELETE FROM items; DELETE FROM carts")
+		taker.Run("BEGIN ISOLATION LEVEL %s; INSERT INTO items VALUES (%d)", level, cart)
+		other.Run("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO carts VALUES (%d); COMMIT", cart)
+		taker.Run("SELECT pg_advisory_xact_lock(1)")
+		if n := taker.Int("SELECT count(*) FROM carts WHERE id = %d", cart); n != 1 {
+			t.Fatalf("it found %d carts", n)
+		}
+		if _, err := taker.Try("COMMIT"); err != nil && testcluster.SQLState(err) != restart {
+			t.Errorf("at %s: %v", level, err)
+		}
+	}
+	taker.Run("BEGIN; INSERT INTO items VALUES (-1)")
+	if _, err := taker.Try("COMMIT"); testcluster.SQLState(err) != "23503" {
+		t.Errorf("an orphan got %v", err)
+	}
+}
