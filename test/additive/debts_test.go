@@ -127,11 +127,11 @@ func TestAKeyedChangeRestartsTheDebtorWhereverItStands(t *testing.T) {
 	many := strings.Repeat("UPDATE accounts SET visits = 1 WHERE name = '9'; ", 70)
 	atEachLevel(t, func(k bank) {
 		for _, other := range []string{"SAVEPOINT s; " + change, many + change} {
-			k.a.RunEach("BEGIN", add(1, 1))
+			k.a.RunEach("BEGIN; SELECT 1; COMMIT", "BEGIN", add(1, 1))
 			k.b.RunEach("BEGIN", other, "COMMIT")
 			k.a.Fails("40001", "COMMIT")
 		}
-		k.a.RunEach("BEGIN", add(1, 1))
+		k.a.RunEach("BEGIN; SELECT 1; COMMIT", "BEGIN", add(1, 1))
 		k.b.RunEach("BEGIN; SAVEPOINT s", add(1, 2), "COMMIT")
 		k.a.Run("COMMIT")
 		k.wantBalance(1, 3)

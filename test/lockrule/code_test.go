@@ -29,6 +29,14 @@ const saleSchema = `
 		IF EXISTS (SELECT FROM sales WHERE event = NEW.event) THEN RAISE 'sold'; END IF; RETURN NULL; END$$;
 	CREATE FUNCTION newcomer() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
 		IF EXISTS (SELECT FROM sales WHERE buyer = NEW.buyer) THEN RAISE 'served'; END IF; RETURN NULL; END$$;
+	CREATE TABLE halls (id int PRIMARY KEY);
+	CREATE TABLE chairs (id int PRIMARY KEY, hall int REFERENCES halls ON DELETE CASCADE);
+	SELECT create_distributed_table('halls', 'id'); SELECT create_distributed_table('chairs', 'id');
+	CREATE FUNCTION unbooked() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+		IF EXISTS (SELECT FROM sales WHERE buyer = OLD.id) THEN RAISE 'booked'; END IF; RETURN NULL; END$$;
+	CREATE TRIGGER unbooked AFTER DELETE ON halls FOR EACH ROW EXECUTE FUNCTION unbooked();
+	CREATE FUNCTION invite(e int, who int) RETURNS bigint LANGUAGE plpgsql AS $$BEGIN
+		PERFORM count(*) FROM sales; INSERT INTO guests VALUES (who, e); RETURN (SELECT count(*) FROM sales WHERE event = e); END$$;
 	CREATE TRIGGER unsold AFTER INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION unsold();
 	CREATE TRIGGER newcomer AFTER INSERT ON turns FOR EACH ROW EXECUTE FUNCTION newcomer()`
 
@@ -57,6 +65,9 @@ func TestTakersInCodeAndThroughKeys(t *testing.T) {
 		{"caught violation", job, beginBranch, doJob + event, myJob + "SELECT FROM events WHERE id = @; SELECT add_talk(@)", "t", false},
 		{"trigger before a parent", event, "BEGIN", lockAndSell, "INSERT INTO tickets VALUES (@other, @)", "P0001", true},
 		{"trigger before a parent, read committed", event, committed, lockAndSell, "INSERT INTO tickets VALUES (@other, @)", "P0001", true},
+		{"trigger before a cascade", "INSERT INTO halls VALUES (@); INSERT INTO chairs VALUES (@other, @)", committed,
+			"SELECT FROM chairs WHERE id = @other FOR UPDATE; INSERT INTO sales VALUES (@, @)", "DELETE FROM halls WHERE id = @", "P0001", true},
+		{"reads before a call", event, committed + "; SELECT 1", lockAndSell, "SELECT invite(@, @other)", "1", true},
 		{"trigger before a global key", "INSERT INTO turns VALUES (@other, @)", committed,
 			"DELETE FROM turns WHERE buyer = @other; INSERT INTO sales VALUES (@, @)", "INSERT INTO turns VALUES (@, @)", "P0001", true},
 	} {

@@ -179,8 +179,8 @@ type try struct {
 	debts      debt.Book
 	// paidEarly says that a debt has had to take its lock before the commit.
 	paidEarly bool
-	// outer has the views of the statements that wait for calls, outermost first.
-	outer []view
+	// outer has the statements that wait for calls, outermost first.
+	outer []caller
 	// These say what the last MustAnnounce has found due.
 	announces, passes bool
 	// renewals counts the Runs in a row that were Outdated.

@@ -20,9 +20,15 @@ const (
 	CallsSteadily
 )
 
+// caller is what the attempt had for a statement that now waits for a call.
+type caller struct {
+	view
+	codeSaw timestamp.Timestamp
+}
+
 // Nest comes before the statements of a call. Steady ones see what the calling statement does.
 func (a *Attempt) Nest(steady bool) {
-	a.outer = append(a.outer, a.view)
+	a.outer = append(a.outer, caller{a.view, a.codeSaw})
 	if a.level != ReadCommitted {
 		return
 	}
@@ -39,7 +45,7 @@ func (a *Attempt) Unnest() {
 		return // the attempt has ended
 	}
 	outer := a.outer[len(a.outer)-1]
-	a.outer = a.outer[:len(a.outer)-1]
+	a.outer, a.codeSaw = a.outer[:len(a.outer)-1], outer.codeSaw
 	if a.level != ReadCommitted {
 		a.view.informed, a.view.own = outer.informed, outer.own
 		return
@@ -47,7 +53,7 @@ func (a *Attempt) Unnest() {
 	if a.view.inherited {
 		outer.at = a.view.at
 	}
-	a.view = outer
+	a.view = outer.view
 }
 
 // Savepoints returns how many are open.

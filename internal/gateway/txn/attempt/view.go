@@ -467,6 +467,9 @@ func (a *Attempt) resendBehind() {
 		if c.request.View = a.viewFor(c); informed {
 			c.request.View.Since = a.view.at
 		}
+		if c.request.Flags.Has(shardwire.Belated) {
+			c.request.View.Since = earliest(c.request.View.Since, a.codeSaw)
+		}
 		a.await(c)
 		a.send(c)
 	}
