@@ -24,7 +24,7 @@ func (r *Request) Append(b []byte) []byte { return r.AppendWith(b, nil) }
 func (r *Request) AppendWith(b []byte, texts *link.Texts) []byte {
 	b = appendNumbers(b, r.Term, r.Schema, uint64(r.Shards), r.Age, uint64(r.Flags), uint64(r.Then), uint64(r.Home), r.HomeTerm)
 	b = appendNumbers(b, r.Times.Transaction, r.Times.Statement, r.Times.Batch, uint64(r.LockTimeout), uint64(r.View.Mode))
-	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since, r.View.Tried, r.View.Reached)
+	b = appendTimestamps(b, r.Clock, r.View.At, r.View.Floor, r.View.Sure, r.View.Since, r.View.Tried, r.View.Reached, r.View.CodeSaw)
 	b = appendBeat(appendNumbers(b, r.View.Pinned, bit(r.AwaitsBeat)), r.Beat)
 	b = appendAttempt(b, r.Attempt)
 	b = appendNumbers(b, r.Guard.Session, r.Guard.Seq)
@@ -71,6 +71,7 @@ func (r *Request) Decode(payload []byte, texts link.Heard) error {
 	r.View.Since = d.timestamp()
 	r.View.Tried = d.timestamp()
 	r.View.Reached = d.timestamp()
+	r.View.CodeSaw = d.timestamp()
 	r.View.Pinned, r.AwaitsBeat, r.Beat = d.number(), d.number() != 0, d.beat()
 	r.Attempt = d.attempt()
 	r.Guard.Session, r.Guard.Seq = d.number(), d.number()
@@ -172,7 +173,7 @@ func (m *Done) bits() [9]*bool {
 func (m *Done) Append(b []byte) []byte {
 	bits := m.bits()
 	b = appendNumbers(appendBeat(b, m.Beat), bit(m.Stands), pack(bits[:]), uint64(m.Failure), uint64(m.Row), m.Schema, uint64(m.Queued), uint64(m.Strain), uint64(m.Completed))
-	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt, m.Unlocked)
+	b = appendTimestamps(b, m.Clock, m.At, m.Floor, m.Commit, m.HeldAt, m.Unlocked, m.Holder)
 	for _, micros := range &m.Stay {
 		b = appendNumbers(b, uint64(micros))
 	}
@@ -207,7 +208,7 @@ func (m *Done) Decode(payload []byte) error {
 		Beat: beat, Stands: stands,
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
-		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Stay: d.stay(), Hottest: Row(d.number()), Heat: Heat(d.number()), TableLocks: d.tableLocks(),
+		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Holder: d.timestamp(), Stay: d.stay(), Hottest: Row(d.number()), Heat: Heat(d.number()), TableLocks: d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

@@ -114,6 +114,8 @@ type Done struct {
 	At timestamp.Timestamp
 	// Floor is what the lock rule, or Behind, asks the snapshot to reach, or zero.
 	Floor timestamp.Timestamp
+	// Holder, unless zero, is the last commit after View.CodeSaw that held one of the Request's locks.
+	Holder timestamp.Timestamp
 	// HeldAt, unless zero, is a time at which the branch had its statements' weak locks. It follows those tables' earlier lockers.
 	// After a trial it follows the row's earlier holders too.
 	HeldAt timestamp.Timestamp

@@ -112,6 +112,8 @@ type View struct {
 	Since timestamp.Timestamp
 	// Tried, under Late, marks a payment. It is Done.HeldAt of the first of its statements' trials, and At is then the attempt's snapshot, if any.
 	Tried timestamp.Timestamp
+	// CodeSaw, for locks of keys across shards that follow their statement's code, is the timestamp up to which that has seen all commits.
+	CodeSaw timestamp.Timestamp
 	// Reached, in a Request of the commit, is the latest timestamp whose commits the attempt has had to see. A deferred check must not miss those.
 	Reached timestamp.Timestamp
 	// Pinned, under Latest, is the tick of a snapshot that the attempt keeps although this Request does not use it, or zero.
@@ -249,9 +251,6 @@ const (
 	Impatient
 	// Skims leaves out those of the Turns that have a backlog, since the attempt has more to take on other shards.
 	Skims
-	// Belated marks locks for keys across shards that follow their statement's code, which has seen the commits up to View.Since.
-	// It fails with Conflict if one is taken over from a later commit.
-	Belated
 )
 
 // Has reports whether any of the given flags is set.

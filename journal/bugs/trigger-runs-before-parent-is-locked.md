@@ -6,8 +6,10 @@
 
 **Cause.** Those locks are taken after the statement's code has run, and nothing looked at the code's reads again.
 
-**Fix.** The gateway tells those steps how much the code has seen (`Belated`). A step that takes a lock over from a later commit restarts the transaction, at every level. The WAL settles doubts, as for other locks. The first version overlooked reads that a trigger makes by calls.
+**Fix.** The gateway lists what that code has read, also by calls. The steps for keys and actions answer with their locks' last holder, which the WAL settles as for other locks. If that is later than what the code has seen, the shards check its reads, and a change restarts the transaction at every level.
 
-**Test.** `TestTakersInCodeAndThroughKeys/trigger_before` in `test/lockrule`.
+The first version restarted after every such holder, and held a call's keys against its caller's earlier reads. The generated table showed that as a needless 40001.
 
-**Cost.** The restart comes whether or not the holder changed what the code read, and also at `READ COMMITTED`, where PostgreSQL only waits. Such steps are examined more often. Neither was measured. The locks of a cascade's actions are not covered.
+**Test.** `TestTakersInCodeAndThroughKeys` and `TestLocksOfKeysAcrossShards` in `test/lockrule`.
+
+**Cost.** A round trip after such a holder. If it has changed what the code read, a `READ COMMITTED` transaction gets 40001 where PostgreSQL only waits.

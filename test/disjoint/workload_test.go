@@ -98,7 +98,7 @@ var actions = []action{
 
 	{"SELECT pg_advisory_xact_lock($me)", unchecked},
 	{"SELECT pg_advisory_xact_lock_shared(-1)", unchecked},
-	{"SELECT FROM @carts LIMIT 0; LOCK @carts IN ROW EXCLUSIVE MODE", unchecked},
+	{"LOCK @carts IN ROW EXCLUSIVE MODE", unchecked},
 }
 
 func eightProducts() (values string) {

@@ -67,6 +67,8 @@ func TestTakersInCodeAndThroughKeys(t *testing.T) {
 		{"trigger before a parent, read committed", event, committed, lockAndSell, "INSERT INTO tickets VALUES (@other, @)", "P0001", true},
 		{"trigger before a cascade", "INSERT INTO halls VALUES (@); INSERT INTO chairs VALUES (@other, @)", committed,
 			"SELECT FROM chairs WHERE id = @other FOR UPDATE; INSERT INTO sales VALUES (@, @)", "DELETE FROM halls WHERE id = @", "P0001", true},
+		{"holder that changes nothing that was read", event, committed + "; SELECT 1", "SELECT FROM events WHERE id = @ FOR UPDATE; INSERT INTO jobs VALUES (@, 0)",
+			"INSERT INTO tickets VALUES (@other, @) RETURNING 1", "1", true},
 		{"reads before a call", event, committed + "; SELECT 1", lockAndSell, "SELECT invite(@, @other)", "1", true},
 		{"trigger before a global key", "INSERT INTO turns VALUES (@other, @)", committed,
 			"DELETE FROM turns WHERE buyer = @other; INSERT INTO sales VALUES (@, @)", "INSERT INTO turns VALUES (@, @)", "P0001", true},

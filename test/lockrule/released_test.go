@@ -114,3 +114,26 @@ func TestADeferredKeySeesTheParentThatWasRead(t *testing.T) {
 		t.Errorf("an orphan got %v", err)
 	}
 }
+
+func TestAWeakLockAfterAnAdvisoryOneKeepsTheSnapshot(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	other, taker := c.Session(t, 0), c.Session(t, 0)
+	other.Run(`CREATE TABLE carts (shop int, owner int, n int, PRIMARY KEY (shop, owner)); SELECT create_distributed_table('carts', 'shop');
+		INSERT INTO carts VALUES (1, 1, 0), (1, 2, 0)`)
+	const sum = "SELECT sum(n) FROM carts"
+	taker.RunEach("BEGIN", "SELECT pg_advisory_xact_lock(1)", "LOCK carts IN ROW EXCLUSIVE MODE", "UPDATE carts SET n = 1 WHERE shop = 1 AND owner = 1", sum)
+	other.Run("UPDATE carts SET n = 5 WHERE shop = 1 AND owner = 2")
+	if got := taker.Int(sum); got != 1 {
+		t.Errorf("the sum is %d", got)
+	}
+}
+
+func TestACursorsVolatileFunctionSeesLaterCommits(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	other, reader := c.Session(t, 0), c.Session(t, 0)
+	other.Run(`CREATE TABLE prices (n int); INSERT INTO prices VALUES (10);
+		CREATE FUNCTION price() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM prices); END'`)
+	reader.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "DECLARE c CURSOR FOR SELECT price() FROM generate_series(1, 2)", "FETCH c")
+	other.Run("UPDATE prices SET n = 20")
+	testcluster.KnownBug(t, "cursor-function-stays-stale", reader.Int("FETCH c") == 10)
+}

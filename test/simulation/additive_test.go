@@ -161,7 +161,7 @@ var plantedInAdditions = []plantedBug{
 		}
 		sure := a.sureBeside(s)`}},
 	{"a locker is forgotten", lockRule,
-		edit{ledgerDir + "trials.go", "watched && !touch.adds", `watched && !touch.adds && touch.Writes != ""`}},
+		edit{ledgerDir + "touch.go", "else if !t.adds {", `else if !t.adds && t.Writes != "" {`}},
 	{"a draw comes before the payment", lockRule,
 		edit{debtDir + "book.go", "|| s.MayDraw() ", ""}},
 	{"a read comes before the payment", snapshots,

@@ -61,6 +61,14 @@ var plantedBugs = []plantedBug{{
 	"internal/gateway/globalkey/enforce.go", `const keyShare = " FOR KEY SHARE OF t"`, `const keyShare = ""`,
 	threeShards, []history.Check{history.Keys},
 }, {
+	"a parent's own update hides the locks of its new children",
+	"internal/shard/takeover/question.go", "k.followBack(unfinished)", "_ = unfinished",
+	threeShards, []history.Check{history.Keys},
+}, {
+	"a lock that a handler's block takes passes for a stranger's",
+	"internal/shard/primary/examine.go", "x.Nests = x.Nests || b.job.isStep", "x.Nests = x.Nests && !b.job.isStep",
+	threeShards, []history.Check{history.LockRule},
+}, {
 	"an exception handler undoes only its own shard's work",
 	"internal/gateway/calls/marks.go", "return m.Txn.RollbackTo(m.name(i))", "return nil",
 	threeShards, []history.Check{history.Keys},

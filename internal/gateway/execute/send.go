@@ -135,9 +135,7 @@ func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
 	if r.env.Catalog.Deferrable {
 		b.Flags = shardwire.Deferrable
 	}
-	if b.More = r.keyWrites.midway; !b.More {
-		b.Flags |= shardwire.Belated
-	}
+	b.More, b.Belated = r.keyWrites.midway, !r.keyWrites.midway
 	if w := r.keyWrites; w.acting {
 		w.acting, b.Times = false, r.times
 		for i := range parts {

@@ -24,7 +24,7 @@ const (
 // ApplyLockRule follows a Recheck that has said Go. It raises Floor to the commits of the earlier holders of
 // the locks just taken, and checks the statements that ran after a lock. After Doubt it has changed nothing.
 func (l *Ledger) ApplyLockRule(s *Sight, f Findings, doubts Doubts) Verdict {
-	if v := l.judgeBelated(s, doubts); v != Go {
+	if v := l.findBelatedHolder(s, doubts); v != Go {
 		return v
 	}
 	if !s.Repeatable() {
@@ -47,30 +47,32 @@ func (l *Ledger) ApplyLockRule(s *Sight, f Findings, doubts Doubts) Verdict {
 	return Go
 }
 
-// judgeBelated is for locks that one server would have taken before some code ran. That code has not seen their later holders, at any level.
-func (l *Ledger) judgeBelated(s *Sight, doubts Doubts) Verdict {
-	if !s.Belated {
+// findBelatedHolder is for locks that one server would have taken before some code ran, at any level. It sets Holder, or says Doubt.
+func (l *Ledger) findBelatedHolder(s *Sight, doubts Doubts) Verdict {
+	if s.CodeSaw.IsZero() || doubts == Premature {
 		return Go
 	}
 	var h holders
 	for i := range s.parts {
-		h.add(l.log.lastHolders(&s.parts[i].Touch, nil, s.Since))
+		h.add(l.log.lastHolders(&s.parts[i].Touch, nil, s.CodeSaw))
 	}
 	switch {
-	case h.last().IsZero(), h.sure.IsZero() && doubts == Cleared:
-		return Go
-	case h.sure.IsZero() && doubts < Upheld:
+	case doubts == Cleared:
+		s.Holder = h.sure
+	case doubts == Upheld || !h.sure.Less(h.possible):
+		s.Holder = h.last()
+	default:
 		return Doubt
 	}
-	return s.conflict("the statement's triggers or functions ran before the last holder of one of its keys had committed")
+	return Go
 }
 
 // LacksFrom returns the timestamp after which the holders of the statements' locks count.
 func (s *Sight) LacksFrom() timestamp.Timestamp {
-	if s.Belated {
-		return earlier(s.At, s.Since)
+	if s.CodeSaw.IsZero() {
+		return s.At
 	}
-	return s.At
+	return earlier(s.At, s.CodeSaw)
 }
 
 // followLocks returns the last holders of the statements' locks, and whether one has read without seeing those that it must.

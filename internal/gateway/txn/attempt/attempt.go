@@ -148,8 +148,8 @@ type Attempt struct {
 	guard txid.Key
 	try
 
-	// codeSaw is the timestamp up to which the code of the current statement has seen all commits, or zero if it has read nothing.
-	codeSaw timestamp.Timestamp
+	// code is that of the current statement.
+	code codeReads
 	// lastHolder is for LastHolder.
 	lastHolder timestamp.Timestamp
 }

@@ -68,6 +68,8 @@ type Batch struct {
 	CopySees bool
 	// ChecksKeys says that a statement may check a foreign key, and so see what others have committed although it is Blind.
 	ChecksKeys bool
+	// Belated marks the work on keys across shards that follows a statement's code.
+	Belated bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
 	// LocksTables says that the statements are LOCK TABLE, for which PostgreSQL takes no snapshot.
@@ -162,6 +164,9 @@ type wave struct {
 	withheld bool
 	// gated lists the branches that are to hold commits back for the wave's statement.
 	gated []*Stream
+	// code is set if its locks are Belated, and overtaken is then their last holder's commit.
+	code      *codeReads
+	overtaken timestamp.Timestamp
 	// moves counts how often the wave has been Behind, and target is where the snapshot is moving.
 	moves  int
 	target timestamp.Timestamp

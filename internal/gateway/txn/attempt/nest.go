@@ -23,12 +23,13 @@ const (
 // caller is what the attempt had for a statement that now waits for a call.
 type caller struct {
 	view
-	codeSaw timestamp.Timestamp
+	code codeReads
 }
 
 // Nest comes before the statements of a call. Steady ones see what the calling statement does.
 func (a *Attempt) Nest(steady bool) {
-	a.outer = append(a.outer, caller{a.view, a.codeSaw})
+	a.outer = append(a.outer, caller{a.view, a.code})
+	a.code.seen, a.code.hashes = slices.Clip(a.code.seen), slices.Clip(a.code.hashes) // the two grow apart
 	if a.level != ReadCommitted {
 		return
 	}
@@ -45,7 +46,7 @@ func (a *Attempt) Unnest() {
 		return // the attempt has ended
 	}
 	outer := a.outer[len(a.outer)-1]
-	a.outer, a.codeSaw = a.outer[:len(a.outer)-1], outer.codeSaw
+	a.outer, a.code = a.outer[:len(a.outer)-1], outer.code
 	if a.level != ReadCommitted {
 		a.view.informed, a.view.own = outer.informed, outer.own
 		return

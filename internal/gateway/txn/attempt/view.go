@@ -41,7 +41,12 @@ type view struct {
 	// unseeing is Run.Unseeing, and sawLater says that it was or would have been wrong.
 	unseeing, sawLater bool
 
-	// seen has what must be unchanged for the snapshot to move. Its keys point into hashes.
+	// sightings has what must be unchanged for the snapshot to move.
+	sightings
+}
+
+// sightings lists reads. Their keys point into hashes.
+type sightings struct {
 	seen   []sighting
 	hashes []uint64
 }
@@ -71,14 +76,14 @@ func (v *view) emptied() view {
 	if cap(v.seen) > 4 || cap(v.hashes) > 16 {
 		return view{}
 	}
-	return view{seen: v.seen[:0], hashes: v.hashes[:0]}
+	return view{sightings: sightings{v.seen[:0], v.hashes[:0]}}
 }
 
 func (v *view) postponed() bool { return v.late && v.at.IsZero() }
 
 func (v *view) floored() bool { return v.at.Less(v.floor) }
 
-func (v *view) see(shard int, access shardwire.Access) {
+func (v *sightings) see(shard int, access shardwire.Access) {
 	if len(v.seen) >= maxSeen {
 		access = shardwire.Access{}
 	}
@@ -101,7 +106,7 @@ func (v *view) note(c *Call, missed bool) {
 }
 
 // shards returns those on which anything was seen.
-func (v *view) shards() (shards []int) {
+func (v *sightings) shards() (shards []int) {
 	for _, s := range v.seen {
 		if !slices.Contains(shards, s.shard) {
 			shards = append(shards, s.shard)
@@ -110,7 +115,7 @@ func (v *view) shards() (shards []int) {
 	return shards
 }
 
-func (v *view) seenOn(shard int) (seen []shardwire.Access) {
+func (v *sightings) seenOn(shard int) (seen []shardwire.Access) {
 	for _, s := range v.seen {
 		if s.shard == shard {
 			seen = append(seen, s.access)
@@ -176,8 +181,8 @@ func (a *Attempt) chooseSight(r *Run) error {
 		return nil
 	}
 	exempt := r.stepsWhile(w.from, (*Statement).exempt) >= w.to
-	// After advisory locks alone, only a habit is reason to put the snapshot off further.
-	advised := !a.view.unseeing && !r.Statements[w.from].onlyLocks() && slices.ContainsFunc(a.streams, a.mayRestart)
+	// After advisory locks alone, only a habit or a lock that is likely to wait is reason to put the snapshot off further.
+	advised := !a.view.unseeing && (!r.Statements[w.from].onlyLocks() || r.locksWeakly()) && slices.ContainsFunc(a.streams, a.mayRestart)
 	if exempt && a.view.postponed() && !a.pinsInParallel(r) && !advised && !a.mayUndo(r) {
 		w.sight = unneeded
 		return nil
@@ -200,6 +205,11 @@ func (a *Attempt) chooseSight(r *Run) error {
 		}
 	}
 	return nil
+}
+
+// locksWeakly reports whether a wave is LOCK in a mode that waits for no reader or writer of rows.
+func (r *Run) locksWeakly() bool {
+	return r.LocksTables && !slices.ContainsFunc(r.statements(), func(s Statement) bool { return s.Access.Mode > shardwire.RowExclusive })
 }
 
 // pinsInParallel reports whether a wave locks rows on several shards, and is not fused with its commit. An error on one
@@ -463,13 +473,11 @@ func (a *Attempt) resendBehind() {
 			}
 			c.stream = s
 		}
-		informed := !c.request.View.Since.IsZero()
+		informed, codeSaw := !c.request.View.Since.IsZero(), c.request.View.CodeSaw
 		if c.request.View = a.viewFor(c); informed {
 			c.request.View.Since = a.view.at
 		}
-		if c.request.Flags.Has(shardwire.Belated) {
-			c.request.View.Since = earliest(c.request.View.Since, a.codeSaw)
-		}
+		c.request.View.CodeSaw = codeSaw
 		a.await(c)
 		a.send(c)
 	}

@@ -64,5 +64,8 @@ func (a *Attempt) vouch(w *wave) error {
 			return err
 		}
 	}
+	if err := a.vouchForCode(w); err != nil {
+		return err
+	}
 	return a.confirmLocks(shown)
 }

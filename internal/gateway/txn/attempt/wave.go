@@ -273,7 +273,7 @@ func (a *Attempt) sendWave() {
 	if a.fuse(r) {
 		return
 	}
-	w.withheld = a.needsVouching(w) || w.trial || a.mayOutdateDebts(w)
+	w.withheld = a.needsVouching(w) || w.trial || a.mayOutdateDebts(w) || w.code != nil
 	floats := w.withheld || len(a.awaited) > 0 || slices.ContainsFunc(w.calls, a.floats)
 	for _, c := range w.calls {
 		a.await(c)

@@ -32,6 +32,7 @@ var stallLocks = []struct {
 		{client.NewStatement("SELECT FROM verify_stalls WHERE id = $1 FOR UPDATE"), 1},
 		{client.NewStatement("SELECT FROM verify_stalls WHERE id BETWEEN $1 AND $1 FOR NO KEY UPDATE"), 1},
 		{client.NewStatement("UPDATE verify_stalls SET sales = sales + 1 WHERE id = $1"), 0},
+		{client.NewStatement("SELECT verify_lock_stall($1)"), 1},
 	}},
 	{"reference row", []stallLock{
 		{client.NewStatement("SELECT FROM verify_shared_stalls WHERE id = $1 FOR UPDATE"), 1},

@@ -87,6 +87,12 @@ var storedCode = []string{
 		INSERT INTO verify_tickets VALUES (here, wanted, ticket, seller);
 		RETURN sold;
 	END$$`,
+	// It calls other shards, and takes its lock in a subtransaction.
+	`CREATE OR REPLACE FUNCTION verify_lock_stall(here bigint) RETURNS void LANGUAGE plpgsql AS $$
+	BEGIN
+		PERFORM FROM verify_stalls WHERE id BETWEEN here AND here FOR UPDATE;
+	EXCEPTION WHEN division_by_zero THEN
+	END$$`,
 }
 
 // One statement reads them all, so that a row in two tables counts twice.
