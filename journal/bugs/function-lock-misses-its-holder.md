@@ -14,6 +14,8 @@
 | Note the key in a setting | A handler's rollback undoes that too. |
 | Count all dynamic SQL with a handler as `LOCK` | Any concurrent write would restart it. Only a body with the word does, so a `LOCK` that comes as an argument and is rolled back still misses plain writers. |
 
+PostgreSQL flushes its output with each notice. At first that had earlier rows judged before the locks were listed, and `test/disjoint` got needless restarts.
+
 **Test.** `TestLocksThatCodeGivesUp` in `test/lockrule`, with a holder and a stranger for each kind.
 
 **Cost.** A call of PL/pgSQL and a notice for each advisory lock. A statement that takes over 1,024 counts as taking all. Code with `LOCK` and a handler counts as taking `ACCESS EXCLUSIVE`, on all tables if the `LOCK` is dynamic.

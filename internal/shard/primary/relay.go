@@ -65,8 +65,9 @@ func (x *relay) run() {
 }
 
 func (x *relay) read() {
-	for {
-		if x.due() {
+	for granted := false; ; {
+		// PostgreSQL flushes for each notice. That of a lock must not have rows judged before the locks are listed.
+		if !granted && x.due() {
 			x.backend.Push()
 			x.flush()
 		}
@@ -82,12 +83,13 @@ func (x *relay) read() {
 		if x.at < len(x.steps) {
 			current = x.steps[x.at]
 		}
+		granted = m.Type() == 'N' && x.noteGrant(m)
 		switch kind := m.Type(); {
+		case granted:
 		case kind == 'Z':
 			return
 		case kind == 'E':
 			x.failed(current, sqlerr.Decode(m.Body()))
-		case kind == 'N' && x.noteGrant(m):
 		case callback.IsReport(m):
 			x.refuseCall(m)
 		case current >= 0:
