@@ -11,3 +11,5 @@
 **Test.** `TestTakersInCodeAndThroughKeys/handler` in `test/lockrule`.
 
 **Cost.** One more query for each such examination. Others' unsigned subtransactions that roll back in the same instant can uphold a doubt. Neither was measured.
+
+Another model, running a load, found the same cause with no handler: the function's call came first on its shard after a client's `SAVEPOINT` (`function-after-savepoint-oversells`). `TestNestedLocksOfPlainRows` and `TestNestedLocksOfDistributedRows` have such takers.
