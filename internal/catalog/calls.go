@@ -387,3 +387,13 @@ func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	}
 	return cues
 }
+
+// FixedCalls returns the statements that f calls for, but for those that it builds.
+func (f *Function) FixedCalls() (statements []string) {
+	for _, i := range f.callSites() {
+		if f.layout().Sites[i].Code.Dynamic == "" {
+			statements = append(statements, f.calls[i].SQL())
+		}
+	}
+	return statements
+}

@@ -1,6 +1,7 @@
 package split_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,42 @@ func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
 		s.Run("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)")
 	}
 	s.Fails("23505", "INSERT INTO t VALUES (51, 1)")
+}
+
+func TestTheFirstSplitForeseesTheStatementsOfCalls(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	const define = `CREATE OR REPLACE FUNCTION prune(most int) RETURNS void LANGUAGE plpgsql AS
+		'BEGIN DELETE FROM events WHERE %[1]s IN (SELECT %[1]s FROM events LIMIT most); END'`
+	s.Run("CREATE TABLE events (k int); SELECT create_distributed_table('events', 'k'); INSERT INTO events SELECT generate_series(1, 9)")
+	s.Run(define, "ctid")
+	if _, err := trySplit(c, 0); err == nil || !strings.Contains(err.Error(), "in the function prune") {
+		t.Fatalf("the split gave %v", err)
+	}
+	s.Run(define, "k")
+	split(t, c, 0)
+	s.Run("SELECT prune(5)")
+	s.Want("4", "SELECT count(*) FROM events")
+}
+
+func TestWritersPassAFirstSplitThatWaitsForATable(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, idle, shard := c.Session(t, 0), c.Session(t, 0), behind(t, c, 0)
+	s.RunEach("CREATE TABLE halls (id int PRIMARY KEY); SELECT create_reference_table('halls'); INSERT INTO halls VALUES (1)",
+		"CREATE TABLE seats (k int, hall int REFERENCES halls); SELECT create_distributed_table('seats', 'k'); CREATE TABLE notes (n int)",
+		"CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM halls FOR UPDATE; RETURN NULL; END'",
+		"CREATE CONSTRAINT TRIGGER hold AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold()")
+	idle.Run("BEGIN; INSERT INTO notes VALUES (1)")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := trySplit(c, 0)
+		ended <- err
+	}()
+	shard.Await("1", "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'public.notes'::regclass")
+	s.Run("SET statement_timeout = '1min'; INSERT INTO notes VALUES (2)")
+	idle.Run("ROLLBACK")
+	testcluster.Check(t, <-ended)
+	s.Want("2", "TABLE notes")
 }

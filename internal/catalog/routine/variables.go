@@ -261,3 +261,6 @@ func (b *binder) replace(n *pg.Node) {
 	}
 	b.edits = append(append(b.edits, edit{start, end, " " + text + " "}), b.labels[n]...)
 }
+
+// SQL returns the statement, with parameters for its variables.
+func (b Bound) SQL() string { return b.sql }

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -59,6 +60,9 @@ func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shar
 	return t.Commit()
 }
 
+// derivingPatience is how long an attempt at the first split waits for a table whose hidden triggers must change.
+const derivingPatience = time.Second
+
 // leaveOneShard runs the first split's statement, between two looks at the catalog.
 func (c *change) leaveOneShard(split shardwire.Statement, review Review) error {
 	look := privileged("lock_schema", "0")
@@ -79,6 +83,10 @@ func (c *change) leaveOneShard(split shardwire.Statement, review Review) error {
 		return err
 	}
 	if err := review(before, after); err != nil {
+		return err
+	}
+	// A table's writers queue behind this wait, and may be waiting for a transaction that never ends.
+	if err := c.do(first, sql(fmt.Sprintf(setTimeout, derivingPatience.Milliseconds()))); err != nil {
 		return err
 	}
 	if err := c.deriveAll(); err != nil {

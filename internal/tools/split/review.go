@@ -2,7 +2,7 @@ package split
 
 import (
 	"context"
-	"strconv"
+	"fmt"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -24,9 +24,7 @@ func (j *job) review(ctx context.Context, cluster *shards.Cluster, one, two *cat
 	if err != nil {
 		return err
 	}
-	losses, err := foresee.Losses(ctx, one, two, func(r *catalog.Relation) plan.Describer {
-		return describer{cluster, owners[strconv.FormatUint(uint64(r.OID), 10)]}
-	})
+	losses, err := foresee.Losses(ctx, one, two, describers{cluster, owners})
 	if err != nil || losses == nil {
 		return err
 	}
@@ -38,10 +36,11 @@ func (j *job) review(ctx context.Context, cluster *shards.Cluster, one, two *cat
 		"these work on one shard, and may fail on two:\n%sShards cannot be merged again", list.String())
 }
 
-// readOwners returns the owner of each relation, by its OID.
+// readOwners returns the owner of each relation and function, by "r" or "f" and its OID.
 func readOwners(ctx context.Context, cluster *shards.Cluster) (map[string]string, error) {
 	query := shardwire.Statement{
-		SQL:  "SELECT oid, pg_catalog.pg_get_userbyid(relowner) FROM pg_catalog.pg_class",
+		SQL: `SELECT pg_catalog.concat('r', oid), pg_catalog.pg_get_userbyid(relowner) FROM pg_catalog.pg_class
+			UNION ALL SELECT pg_catalog.concat('f', oid), pg_catalog.pg_get_userbyid(proowner) FROM pg_catalog.pg_proc WHERE oid >= 16384`,
 		Bind: pgwire.TextBind(), Access: shardwire.Harmless,
 	}
 	messages, _, err := cluster.ReadWithin(ctx, askTime, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
@@ -56,7 +55,20 @@ func readOwners(ctx context.Context, cluster *shards.Cluster) (map[string]string
 	return owners, err
 }
 
-// describer asks shard 0 as a relation's owner, since reading one of its constants can run a domain's check.
+type describers struct {
+	cluster *shards.Cluster
+	owners  map[string]string
+}
+
+func (d describers) OfRelation(oid uint32) plan.Describer {
+	return describer{d.cluster, d.owners[fmt.Sprint("r", oid)]}
+}
+
+func (d describers) OfFunction(oid uint32) plan.Describer {
+	return describer{d.cluster, d.owners[fmt.Sprint("f", oid)]}
+}
+
+// describer asks shard 0 as an object's owner, since reading one of its constants can run a domain's check.
 type describer struct {
 	cluster *shards.Cluster
 	owner   string

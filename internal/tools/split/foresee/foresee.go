@@ -1,7 +1,7 @@
 // Package foresee finds the parts of a schema that work on one shard and may be refused on two.
 //
 // It keeps no list of the planner's refusals. It has the planner itself try each relation's
-// ordinary uses under both catalogs, and adds what shards check only at run time.
+// ordinary uses, and each function's calls, under both catalogs, and adds what shards check only at run time.
 package foresee
 
 import (
@@ -15,17 +15,33 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+// Describers describe statements with the rights of an object's owner.
+type Describers interface {
+	OfRelation(oid uint32) plan.Describer
+	OfFunction(oid uint32) plan.Describer
+}
+
 // Losses returns what a second shard may stop, each reason once.
-func Losses(ctx context.Context, one, two *catalog.Catalog, describer func(*catalog.Relation) plan.Describer) ([]catalog.Hazard, error) {
+func Losses(ctx context.Context, one, two *catalog.Catalog, describers Describers) ([]catalog.Hazard, error) {
 	losses := two.Hazards()
 	for _, f := range two.UserFunctions() {
 		if isCallable(one.FunctionByOID(f.OID)) && !isCallable(f) {
 			losses = append(losses, catalog.Hazard{Reason: "the " + f.Refusal().Message, Hint: f.Refusal().Hint})
+			continue
+		}
+		for _, sql := range f.FixedCalls() {
+			refusal, err := lost(ctx, one, two, describers.OfFunction(f.OID), sql)
+			if err != nil {
+				return nil, err
+			}
+			if refusal != nil {
+				losses = append(losses, catalog.Hazard{Reason: "in the function " + f.Name + ": " + refusal.Message, Hint: refusal.Hint})
+			}
 		}
 	}
 	for _, r := range two.Relations() {
 		for _, use := range usesOf(two, r) {
-			refusal, err := lost(ctx, one, two, describer(r), use.sql)
+			refusal, err := lost(ctx, one, two, describers.OfRelation(r.OID), use.sql)
 			if err != nil {
 				return nil, err
 			}
