@@ -17,7 +17,7 @@ A batch is reduced to the rows that are gone and the rows that are there: one `D
 
 ## Stopping writes
 
-Locking all tables in one transaction can deadlock with the application, or starve. Instead each table gets its refusing trigger in a transaction of its own. `CREATE TRIGGER` waits for that table's writers, and one that goes on to a fenced table fails, as it would a moment later anyway. Undoing it replaces the trigger's function, which takes no lock.
+Locking all tables in one transaction can deadlock with the application, or starve. Instead each table gets its refusing trigger in a transaction of its own. `CREATE TRIGGER` waits for that table's writers, and one that goes on to a fenced table fails, as it would a moment later anyway. Undoing it replaces the trigger's function, which takes no lock. [Sequences](bugs/old-sequence-repeats-numbers.md) are stopped last, and a switch [compares both sides](bugs/open-migration-loses-table.md) before and after.
 
 A slot begins silently at its own confirmed position, if that is later than the one asked for. After a restore of the follower that would skip changes. So only stored positions are confirmed, and each start compares the two.
 

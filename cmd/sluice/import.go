@@ -28,15 +28,17 @@ until interrupted. Run again, it resumes. After --switch it keeps the old server
 	flags.StringVar(&o.To, "to", "", "the cluster's `DSN`, for the role sluice")
 	place := flags.String("place", "", "a `file` of calls such as create_distributed_table, to run before the rows are copied")
 	flags.IntVar(&o.Jobs, "jobs", 4, "how many pieces of tables to copy or compare at once")
+	flags.StringArrayVar(&o.Accept, "accept", nil, "go on despite the obstacle of this `name`; may be repeated")
 	postgresBinFlag(flags, &bin)
 	actions := map[movein.Action]*bool{
 		movein.Check:   flags.Bool("check", false, "only list the obstacles"),
 		movein.Compare: flags.Bool("compare", false, "compare all rows of both sides, while writes go on"),
 		movein.Switch:  flags.Bool("switch", false, "catch up, stop the old server's writes, and return once the cluster has them all"),
 		movein.Back:    flags.Bool("back", false, "undo the switch, with all that has been written to the cluster since"),
-		movein.Finish:  flags.Bool("finish", false, "end or abandon the import, and remove its slots, triggers and schema from both sides"),
+		movein.Finish:  flags.Bool("finish", false, "end or abandon the import; after a switch the old server goes on refusing writes"),
+		movein.Reopen:  flags.Bool("reopen", false, "end the import, and let the old server take writes again, which the cluster will lack"),
 	}
-	cmd.MarkFlagsMutuallyExclusive("check", "compare", "switch", "back", "finish")
+	cmd.MarkFlagsMutuallyExclusive("check", "compare", "switch", "back", "finish", "reopen")
 	require(cmd, "from", "to")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

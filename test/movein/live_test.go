@@ -110,6 +110,7 @@ func TestALiveDatabaseMovesInAndBackThroughCrashes(t *testing.T) {
 	wait()
 	wantEqual(cluster, old, &receipts)
 	old.Want("0", "INSERT INTO receipts DEFAULT VALUES; INSERT INTO orders (buyer) VALUES (98); "+traces)
+	cluster.Fails("2200H", "SELECT nextval('receipts_n_seq')")
 	m.must("--finish")
 	cluster.Want("0", traces)
 }

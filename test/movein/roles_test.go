@@ -80,6 +80,8 @@ func TestMovingInKeepsRolesAndSettingsOrSaysThatItDoesNot(t *testing.T) {
 	} {
 		clerk.Want(value, "SHOW "+name)
 	}
+	clerk.Want(source.Run("TABLE closing"), "TABLE closing")
+	c.Session(t, 0).Run("REFRESH MATERIALIZED VIEW closing")
 	clerk.Want("30|f|who's in", "SELECT *, has_database_privilege('sluice', 'TEMP'), shobj_description('staff'::regrole, 'pg_authid') FROM closing")
 	clerk.Want("t", "SELECT rolvaliduntil = '2999-01-02 00:00Z' FROM pg_roles WHERE rolname = 'clerk'")
 	if grantsHaveOptions {

@@ -20,7 +20,7 @@ BEGIN
   PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgconstraint = k.oid AND tgfoid = 'pg_sluice.watch'::regproc;
   PERFORM pg_sluice.add_trigger(CASE WHEN "OnParent" THEN k.confrelid ELSE k.conrelid END, id, "Name", "Event", "Condition", "Later", k.oid, false)
     FROM jsonb_to_recordset(nullif(triggers, 'null')) AS t ("OnParent" boolean, "Name" text, "Event" text, "Condition" text, "Later" text);
-  PERFORM pg_sluice.mute(k.oid, id <> ''), sluice.make_runners();
+  PERFORM pg_sluice.keep_suspended(k.oid), pg_sluice.mute(k.oid, id <> ''), sluice.make_runners();
 END $$;
 
 -- Checks and actions run as the table's owner, as in PostgreSQL, since even planning them may run that role's code. Each such

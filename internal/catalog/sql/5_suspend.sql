@@ -21,3 +21,13 @@ BEGIN
   WHERE oid IN (SELECT relation FROM sluice.suspended);
   DELETE FROM sluice.suspended WHERE NOT suspend;
 END $$;
+
+-- A foreign key gets new triggers when one of its tables is placed. They are off if PostgreSQL's own for that key are.
+CREATE FUNCTION pg_sluice.keep_suspended(constraint_oid oid) RETURNS void LANGUAGE sql AS $$
+  WITH made AS (
+    INSERT INTO sluice.suspended SELECT tgrelid, oid, tgenabled FROM pg_trigger WHERE tgconstraint = constraint_oid AND tgenabled <> 'D'
+      AND EXISTS (SELECT FROM sluice.suspended s JOIN pg_trigger t ON t.oid = s.trigger WHERE t.tgconstraint = constraint_oid)
+    RETURNING trigger)
+  UPDATE pg_trigger SET tgenabled = 'D' WHERE oid IN (TABLE made);
+$$;
+REVOKE EXECUTE ON FUNCTION pg_sluice.keep_suspended FROM PUBLIC;

@@ -127,6 +127,14 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 
 // storedQuery returns a view's query as a statement that means the same and stays with its role, or refuses.
 func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
+	// By a view of sluice's, an import hands over the rows that the old server has, which its query may no longer give.
+	if given := c.after.Relation(c.Path, "sluice_import", fmt.Sprint("rows_of_", view.OID)); given != nil && given.Owner == "sluice" {
+		parsed, err := sqltext.Parse("SELECT * FROM " + given.QualifiedName())
+		if err != nil {
+			return nil, err
+		}
+		return parsed[0].Stmt, nil
+	}
 	u := c.after.AnalyzeQuery(view)
 	if mayLeaveRole(u.Effects, u.Sets) {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)

@@ -21,6 +21,9 @@ const (
 	readAhead = 256
 )
 
+// ErrSilent ends a stream whose server has not answered for a minute.
+var ErrSilent = errors.New("the replication stream has gone silent")
+
 // LSN is a position in a stream.
 type LSN = pglogrepl.LSN
 
@@ -105,7 +108,7 @@ func (s *Stream) read(ctx context.Context, conn *pgconn.PgConn, events chan<- Ev
 			return err
 		}
 	}
-	return errors.New("the replication stream has gone silent")
+	return ErrSilent
 }
 
 type decoder struct{ inTransaction bool }

@@ -32,6 +32,8 @@ type follower struct {
 	// at is the position that was stored at storedAt.
 	at       follow.LSN
 	storedAt time.Time
+	// settled is the position before which rows may be missing; see script.
+	settled follow.LSN
 	// held is the beginning of a transaction that was past a limit.
 	held *follow.Event
 }
@@ -49,7 +51,11 @@ func (j *job) follow(ctx context.Context, w way) (*follower, error) {
 	if len(sound) == 0 {
 		return nil, fmt.Errorf("the slot %s no longer has the changes since %v; end this import with --finish", j.name, at)
 	}
-	return &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables), at: at}, nil
+	f := &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables), at: at}
+	if w.leader.isOld {
+		f.settled = j.state.Script.Settled
+	}
+	return f, nil
 }
 
 func (f *follower) close() { _ = f.stream.Close() } // applyBatch reports its error
@@ -122,7 +128,8 @@ func (f *follower) next(due <-chan time.Time, inside bool) (e follow.Event, ok b
 
 func (f *follower) write(ctx context.Context) error {
 	if f.follower.PgConn().TxStatus() == 'I' {
-		if err := f.follower.run(ctx, "BEGIN"); err != nil {
+		// A large statement is written in parts, between which a deferrable key need not hold.
+		if err := f.follower.run(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED"); err != nil {
 			return err
 		}
 		if at, err := f.follower.position(ctx); err != nil {
@@ -131,13 +138,13 @@ func (f *follower) write(ctx context.Context) error {
 			return errors.New("another command has applied these changes")
 		}
 	}
-	return f.batch.Write(ctx, f.follower.Conn)
+	return f.batch.Write(ctx, f.follower.Conn, f.at < f.settled)
 }
 
 func (f *follower) commit(ctx context.Context, through follow.LSN) error {
 	err := f.write(ctx)
 	if err == nil {
-		err = f.follower.run(ctx, setPosition(through)+"; COMMIT")
+		err = f.follower.run(ctx, f.follower.setPosition(through)+"; COMMIT")
 	}
 	if err == nil {
 		f.at, f.storedAt = through, time.Now()

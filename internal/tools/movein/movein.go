@@ -10,11 +10,13 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,7 +24,9 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/follow"
 	"github.com/sluicedb/sluice/internal/tools/movein/apply"
 )
 
@@ -37,6 +41,8 @@ const (
 	Switch
 	Back
 	Finish
+	// Reopen is Finish, and also lets the old server take writes after a switch.
+	Reopen
 )
 
 // Options describe one command.
@@ -45,6 +51,8 @@ type Options struct {
 	From, To string
 	// Placement is SQL that runs before the rows are copied.
 	Placement string
+	// Accept names obstacles that are not to stop the import.
+	Accept []string
 	// PgDump is the path of that program.
 	PgDump string
 	// Jobs is how many tables or pieces are copied or compared at once.
@@ -81,10 +89,14 @@ const (
 	lockKey = "1936487785, 1"
 	// patience is for how long a side may be away.
 	patience = 5 * time.Minute
+	// writersPatience is for how long the beginning waits for transactions that were open by then.
+	writersPatience = time.Hour
+
+	lockNotAvailable = "55P03"
 )
 
-//go:embed watch.sql
-var watchSQL string
+//go:embed old.sql
+var oldSQL string
 
 type job struct {
 	Options
@@ -100,7 +112,10 @@ type job struct {
 	saidAt time.Time
 }
 
-var errYielded = errors.New("another command has its turn")
+var (
+	errYielded = errors.New("another command has its turn")
+	errChanged = errors.New("the old database's schema has changed")
+)
 
 // Run carries out one command. Follow goes on until ctx ends, or another command changes the phase.
 func Run(ctx context.Context, o Options) error {
@@ -130,7 +145,7 @@ func passes(err error) bool {
 		return slices.Contains([]string{sqlerr.CodeRestart, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, "40P01", "55006", "57P01", "57P02", "57P03"}, code)
 	}
 	_, network := errors.AsType[net.Error](err)
-	return network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || pgconn.SafeToRetry(err)
+	return network || errors.Is(err, follow.ErrSilent) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || pgconn.SafeToRetry(err)
 }
 
 func (j *job) say(format string, args ...any) {
@@ -151,8 +166,7 @@ func (j *job) progress(format string, args ...any) {
 }
 
 func (j *job) attempt(ctx context.Context) error {
-	// Replayed rows fire no triggers. The short timeout has autovacuum give way to the fence at once.
-	old, err1 := configure(j.From, formats, map[string]string{"session_replication_role": "replica", "deadlock_timeout": "50ms", "synchronous_commit": "on"})
+	old, err1 := configure(j.From, formats, oldSettings)
 	cluster, err2 := configure(j.To, formats)
 	err := errors.Join(err1, err2)
 	if err != nil {
@@ -162,25 +176,72 @@ func (j *job) attempt(ctx context.Context) error {
 		return fmt.Errorf("log in to the old server as a superuser: %w", err)
 	}
 	defer j.old.close()
+	j.old.isOld = true
+	var path string
+	if err := j.old.QueryRow(ctx, pathSQL).Scan(&path); err != nil {
+		return err
+	}
+	old.RuntimeParams["search_path"], cluster.RuntimeParams["search_path"] = path, path
+	if _, err := j.old.Exec(ctx, "SELECT set_config('search_path', $1, false)", path); err != nil {
+		return err
+	}
 	if j.cluster, err = connect(ctx, cluster); err != nil {
 		return err
 	}
 	defer j.cluster.close()
 	j.reached = true
-	if err := j.load(ctx); err != nil {
+	if err = j.awaitTurn(ctx); err == nil {
+		err = j.load(ctx)
+	}
+	if err == nil {
+		err = j.accept(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if j.state.Phase != unbegun {
 		j.say("%s", j.state.Phase)
 	}
 	err = j.act(ctx)
-	if _, mismatch := errors.AsType[apply.MismatchError](err); mismatch && j.state.Phase == following {
-		return cmp.Or(j.checkSchema(ctx), err)
+	if err != nil && !passes(err) && !errors.Is(err, errYielded) { // DDL can make any step fail
+		if changed := j.checkSchema(ctx); errors.Is(changed, errChanged) {
+			return changed
+		}
 	}
 	return err
 }
 
-// load waits for the command's turn, and reads the state.
+// pathSQL lets the cluster find what the old database's code and keys name without a schema, such as the operators of an extension.
+const pathSQL = `SELECT coalesce(string_agg(quote_ident(name), ', ' ORDER BY place), 'public') FROM (
+	SELECT * FROM unnest(current_schemas(false)) WITH ORDINALITY
+	UNION SELECT nspname, NULL FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE nspname <> ALL (current_schemas(true))) AS schemas (name, place)`
+
+// awaitTurn takes the lock that the command keeps. If its machine dies with data under way, keepalives alone would not end the session.
+func (j *job) awaitTurn(ctx context.Context) error {
+	err := j.old.run(ctx, "SET tcp_user_timeout = '45s'", "SET LOCAL lock_timeout = '5s'; SELECT pg_advisory_lock("+lockKey+")")
+	if client.Code(err) != lockNotAvailable {
+		return err
+	}
+	holders, err := j.old.texts(ctx, `SELECT format('process %s of the old server, for %s', pid, coalesce(host(client_addr), 'a local client'))
+		FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND granted AND (classid, objid) = (`+lockKey+") AND datname = current_database()")
+	if err != nil {
+		return err
+	}
+	j.say("waiting for another command: %s", strings.Join(holders, ", "))
+	return j.old.run(ctx, "SELECT pg_advisory_lock("+lockKey+")")
+}
+
+// accept adds to the obstacles that earlier commands have accepted.
+func (j *job) accept(ctx context.Context) error {
+	s := &j.state.Script
+	s.Accepted = slices.Compact(slices.Sorted(slices.Values(append(s.Accepted, j.Accept...))))
+	if len(j.Accept) == 0 || j.state.Phase == unbegun || j.Action == Check {
+		return nil
+	}
+	return j.save(ctx)
+}
+
+// load reads the state.
 func (j *job) load(ctx context.Context) error {
 	const sidesSQL = `SELECT to_regnamespace('sluice') IS NOT NULL, current_setting('server_version_num')::int,
 		coalesce(obj_description(to_regnamespace('sluice_import'), 'pg_namespace'), '')`
@@ -188,7 +249,7 @@ func (j *job) load(ctx context.Context) error {
 	var versions [2]int
 	var oldToken string
 	if err := errors.Join(
-		j.old.QueryRow(ctx, "SELECT 'sluice_import_' || oid FROM pg_database, pg_advisory_lock("+lockKey+") WHERE datname = current_database()").Scan(&j.name),
+		j.old.QueryRow(ctx, "SELECT 'sluice_import_' || oid FROM pg_database WHERE datname = current_database()").Scan(&j.name),
 		j.old.QueryRow(ctx, sidesSQL).Scan(&isCluster[0], &versions[0], &oldToken),
 		j.cluster.QueryRow(ctx, sidesSQL).Scan(&isCluster[1], &versions[1], &j.token),
 	); err != nil {
@@ -209,7 +270,7 @@ func (j *job) load(ctx context.Context) error {
 	s := &j.state
 	// The lock waits for a commit that a dead command has left under way.
 	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script, tables FROM sluice_import.state FOR UPDATE").Scan(&s.Phase, &s.Done, &s.Script, &s.Tables)
-	mayLackToken := s.Phase == preparing || s.Phase == returned || j.Action == Finish
+	mayLackToken := s.Phase == preparing || s.Phase == returned || j.Action == Finish || j.Action == Reopen
 	if err == nil && oldToken != j.token && (oldToken != "" || !mayLackToken) {
 		return errors.New("the cluster has an import from another database")
 	}
@@ -218,14 +279,8 @@ func (j *job) load(ctx context.Context) error {
 
 func (j *job) act(ctx context.Context) error {
 	switch was := j.state.Phase; {
-	case j.Action == Finish:
-		if err := j.old.clean(ctx, j.name); err != nil || was == unbegun {
-			return err
-		}
-		if err := j.cluster.run(ctx, "SELECT sluice.suspend_triggers(false)"); err != nil {
-			return err
-		}
-		return j.cluster.clean(ctx, j.name)
+	case j.Action == Finish || j.Action == Reopen:
+		return j.finish(ctx)
 	case j.followed != unbegun && was != j.followed:
 		j.say("another command has ended the following")
 		return nil
@@ -236,7 +291,8 @@ func (j *job) act(ctx context.Context) error {
 		}
 		return err
 	case j.Action == Check:
-		return j.checkSchema(ctx)
+		obstacles, err := j.obstacles(ctx)
+		return cmp.Or(err, j.checkSchema(ctx), j.refuse(obstacles))
 	case j.Action == Back && was != switched && was != returning && was != returned:
 		return errors.New("there is no switch to undo")
 	case j.Action == Compare && was == unbegun:
@@ -279,7 +335,7 @@ func (j *job) advance(ctx context.Context) error {
 		{preparing, j.prepare, defining},
 		{defining, func(ctx context.Context) error { return j.define(ctx, j.state.Script.Before) }, copying},
 		{copying, j.copyRows, building},
-		{building, func(ctx context.Context) error { return j.define(ctx, j.state.Script.After) }, following},
+		{building, j.build, following},
 	}
 	err := j.checkSchema(ctx)
 	for _, step := range steps {
@@ -318,9 +374,13 @@ func (j *job) enter(ctx context.Context, p phase, with string) error {
 	return err
 }
 
+func (j *job) save(ctx context.Context) error {
+	_, err := j.cluster.Exec(ctx, "UPDATE sluice_import.state SET script = $1, tables = $2", j.state.Script, j.state.Tables)
+	return err
+}
+
 func (j *job) ownSchema() string {
-	return "CREATE SCHEMA sluice_import; COMMENT ON SCHEMA sluice_import IS '" + j.token + `';
-		CREATE TABLE sluice_import.position (lsn pg_lsn); ALTER TABLE sluice_import.position REPLICA IDENTITY FULL; INSERT INTO sluice_import.position VALUES ('0/0');`
+	return "CREATE SCHEMA sluice_import; COMMENT ON SCHEMA sluice_import IS '" + j.token + "';" + frozenSQL
 }
 
 func (j *job) begin(ctx context.Context) error {
@@ -328,38 +388,86 @@ func (j *job) begin(ctx context.Context) error {
 		return err
 	}
 	j.token = rand.Text()
-	return j.cluster.run(ctx, j.ownSchema()+`CREATE TABLE sluice_import.state (phase text PRIMARY KEY, done int, script json, tables json);
-		INSERT INTO sluice_import.state VALUES ('`+string(preparing)+"', 0, '{}', '[]')")
+	script, err := json.Marshal(j.state.Script)
+	if err != nil {
+		return err
+	}
+	return j.cluster.run(ctx, j.ownSchema()+`CREATE TABLE sluice_import.position (lsn pg_lsn); ALTER TABLE sluice_import.position REPLICA IDENTITY FULL;
+		INSERT INTO sluice_import.position VALUES ('0/0'); CREATE TABLE sluice_import.state (phase text PRIMARY KEY, done int, script json, tables json);
+		INSERT INTO sluice_import.state VALUES ('`+string(preparing)+"', 0, "+sqltext.Literal(string(script))+", '[]')")
 }
 
 // prepare reads the old schema, once any change of it would be noticed.
 func (j *job) prepare(ctx context.Context) (err error) {
 	s := &j.state
 	if err = j.old.clean(ctx, j.name); err == nil {
-		err = j.old.run(ctx, j.ownSchema()+watchSQL)
+		err = j.old.run(ctx, j.ownSchema()+oldSQL)
+	}
+	if err == nil { // a migration that is under way has fired no event trigger
+		err = j.old.awaitWriters(ctx, fencePatience)
+	}
+	if _, open := errors.AsType[openError](err); open {
+		j.say("waiting, since %v", err)
+		err = j.old.awaitWriters(ctx, writersPatience)
 	}
 	if err == nil {
+		err = j.old.run(ctx, "DELETE FROM sluice_import.schema_changes")
+	}
+	var obstacles []obstacle
+	if err == nil {
+		obstacles, err = j.obstacles(ctx)
+	}
+	if err = cmp.Or(err, j.refuse(obstacles)); err == nil {
 		s.Script, err = j.readScript(ctx)
 	}
 	if err == nil {
 		s.Tables, err = j.old.tables(ctx)
 	}
 	if err == nil {
-		err = j.old.publish(ctx, j.name, append([]apply.Table{{Name: "sluice_import.schema_changes"}}, s.Tables...))
+		err = j.old.publish(ctx, j.name, s.Tables)
 	}
 	if err == nil {
-		_, err = j.cluster.Exec(ctx, "UPDATE sluice_import.state SET script = $1, tables = $2", s.Script, s.Tables)
+		err = j.save(ctx)
 	}
 	return err
 }
 
+func (j *job) build(ctx context.Context) error {
+	if err := j.define(ctx, j.state.Script.After); err != nil {
+		return err
+	}
+	return j.noteBuilt(ctx)
+}
+
+// finish leaves the fence of an old server that has been switched from, so that a forgotten client loses no write.
+func (j *job) finish(ctx context.Context) error {
+	was := j.state.Phase
+	fenced, err := j.old.isFenced(ctx)
+	switch {
+	case err != nil:
+	case fenced && j.Action == Finish && (was == switched || was == unbegun):
+		j.say("the old server goes on refusing writes, until --reopen")
+		err = j.old.stopLeading(ctx, j.name)
+	default:
+		err = j.old.clean(ctx, j.name)
+	}
+	if err != nil || was == unbegun {
+		return err
+	}
+	if err := j.cluster.run(ctx, "SELECT sluice.suspend_triggers(false)"); err != nil {
+		return err
+	}
+	return j.cluster.clean(ctx, j.name)
+}
+
+// checkSchema fails if DDL on the old database has ended the import.
 func (j *job) checkSchema(ctx context.Context) error {
 	if !slices.Contains([]phase{defining, copying, building, following}, j.state.Phase) {
 		return nil
 	}
 	changes, err := j.old.texts(ctx, "TABLE sluice_import.schema_changes LIMIT 1")
 	if len(changes) > 0 {
-		return fmt.Errorf("the old database's schema has changed (%s); end this import with --finish, and begin anew on an empty cluster", changes[0])
+		return fmt.Errorf("%w (%s); end this import with --finish, and begin anew on an empty cluster", errChanged, changes[0])
 	}
 	return err
 }
@@ -368,6 +476,9 @@ func (j *job) keepFollowing(ctx context.Context, f *follower) (err error) {
 	for j.followed = j.state.Phase; ; {
 		for began := time.Now(); err == nil && time.Since(began) < time.Second; {
 			err = f.applyBatch(ctx, noLimit)
+		}
+		if err == nil {
+			err = j.checkSchema(ctx)
 		}
 		var wanted bool
 		var behind int64

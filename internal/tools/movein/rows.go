@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -28,19 +29,25 @@ func inParallel[T any](ctx context.Context, jobs int, w way, snapshot string, it
 	var taken atomic.Int64
 	for range min(jobs, len(items)) {
 		group.Go(func() error {
-			leader, err := connect(ctx, w.leader.config)
+			leader, err := w.leader.again(ctx)
 			if err != nil {
 				return err
 			}
 			defer leader.close()
-			follower, err := connect(ctx, w.follower.config)
+			follower, err := w.follower.again(ctx)
 			if err != nil {
 				return err
 			}
 			defer follower.close()
-			err = leader.run(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "+sqltext.Literal(snapshot))
+			// Each item has a transaction of its own, so that no table stays locked.
+			begin := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " + sqltext.Literal(snapshot)
 			for next := taken.Add(1); err == nil && next <= int64(len(items)); next = taken.Add(1) {
-				err = work(ctx, way{leader, follower}, items[next-1])
+				if err = leader.run(ctx, begin); err == nil {
+					err = work(ctx, way{leader, follower}, items[next-1])
+				}
+				if err == nil {
+					err = leader.run(ctx, "ROLLBACK")
+				}
 			}
 			return err
 		})
@@ -48,9 +55,30 @@ func inParallel[T any](ctx context.Context, jobs int, w way, snapshot string, it
 	return group.Wait()
 }
 
+// A rewrite moves rows between pieces, and TRUNCATE hides them even from older snapshots. Both give the table a new file. Locks
+// would keep them away, but the application would then queue behind them for as long as the copy takes.
+const filesSQL = `SELECT pg_relation_filenode(name::regclass), pg_relation_size(name::regclass) / current_setting('block_size')::int FROM unnest($1::text[]) name`
+
+type file struct {
+	Node  uint32
+	Pages int64
+}
+
+func (s side) files(ctx context.Context, tables []apply.Table) ([]file, error) {
+	var names []string
+	for _, t := range tables {
+		names = append(names, t.Name)
+	}
+	rows, _ := s.Query(ctx, filesSQL, names)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[file])
+}
+
+var errRewritten = errors.New("tables are rewritten more often than they can be read")
+
+// piece is some pages of a table, or with none all of it.
 type piece struct {
-	table *apply.Table
-	page  int64
+	table       int
+	page, pages int64
 }
 
 // copyRows makes the slot, and fills the tables as of its beginning. A snapshot ends with its command, so this always starts afresh.
@@ -58,59 +86,92 @@ func (j *job) copyRows(ctx context.Context) error {
 	if err := j.old.dropSlot(ctx, j.name); err != nil {
 		return err
 	}
+	tables := j.state.Tables
+	first, err := j.old.files(ctx, tables)
+	if err != nil {
+		return err
+	}
 	at, snapshot, done, err := j.old.newSlot(ctx, j.name, false)
 	defer done()
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, t := range j.state.Tables {
-		names = append(names, t.Name)
-	}
-	rows, _ := j.old.Query(ctx, "SELECT pg_relation_size(name::regclass) / current_setting('block_size')::int FROM unnest($1::text[]) name", names)
-	sizes, err := pgx.CollectRows(rows, pgx.RowTo[int64])
+	files, err := j.old.files(ctx, tables)
 	if err != nil {
 		return err
 	}
 	var pieces []piece
-	for i, pages := range sizes {
-		for page := int64(0); page < pages; page += pagesAtOnce {
-			pieces = append(pieces, piece{&j.state.Tables[i], page})
+	for i, f := range files {
+		for page := int64(0); page < f.Pages; page += pagesAtOnce {
+			pieces = append(pieces, piece{i, page, pagesAtOnce})
 		}
 	}
 	empty, err := j.cluster.texts(ctx, "SELECT 'TRUNCATE ' || string_agg(format('%I.%I', nspname, relname), ', ')"+relationsSQL+" AND relkind IN ('r', 'p') HAVING count(*) > 0")
 	if err == nil {
-		err = j.cluster.run(ctx, append(empty, setPosition(at))...)
+		err = j.cluster.run(ctx, append(empty, j.cluster.setPosition(at))...)
+	}
+	copied := make([]atomic.Int64, len(tables))
+	// Each further round takes the tables that got new files during the last, each in one statement. One that was then empty stays so.
+	for round := 0; err == nil && (round == 0 || len(pieces) > 0); round++ {
+		if round == copyTries {
+			return errRewritten
+		}
+		last := files
+		if err = j.copyPieces(ctx, snapshot, pieces, copied); err == nil {
+			files, err = j.old.files(ctx, tables)
+		}
+		pieces = nil
+		for i := 0; err == nil && i < len(files); i++ {
+			if files[i].Node != last[i].Node && (copied[i].Swap(0) > 0 || round == 0) {
+				pieces = append(pieces, piece{table: i})
+				err = j.cluster.run(ctx, "DELETE FROM ONLY "+tables[i].Name)
+			}
+		}
+	}
+	if j.state.Script.Settled = 0; err == nil && !slices.EqualFunc(first, files, func(a, b file) bool { return a.Node == b.Node }) {
+		err = j.old.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&j.state.Script.Settled)
 	}
 	if err != nil {
 		return err
 	}
-	var finished, copied atomic.Int64
-	err = inParallel(ctx, j.Jobs, way{j.old, j.cluster}, snapshot, pieces, func(ctx context.Context, w way, p piece) error {
-		rows, err := p.copy(ctx, w)
-		for try := 1; try < copyTries && (client.Code(err) == sqlerr.CodeRestart || client.Code(err) == sqlerr.CodeOverloaded); try++ {
-			rows, err = p.copy(ctx, w)
-		}
-		if err != nil {
-			return fmt.Errorf("copy %s: %w", p.table.Name, err)
-		}
-		j.progress("%d%%, %d rows", 100*finished.Add(1)/int64(len(pieces)), copied.Add(rows))
-		return nil
-	})
-	if err == nil {
-		j.say("copied %d rows of %d tables", copied.Load(), len(names))
+	var rows int64
+	for i := range copied {
+		rows += copied[i].Load()
 	}
-	return err
+	j.say("copied %d rows of %d tables", rows, len(tables))
+	return j.save(ctx)
 }
 
-func (p piece) copy(ctx context.Context, w way) (rows int64, err error) {
+// copyPieces adds the rows that it has copied to their tables' counts.
+func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, copied []atomic.Int64) error {
+	var finished, total atomic.Int64
+	return inParallel(ctx, j.Jobs, way{j.old, j.cluster}, snapshot, pieces, func(ctx context.Context, w way, p piece) error {
+		t := &j.state.Tables[p.table]
+		query := fmt.Sprintf("SELECT %s FROM ONLY %s", t.Outputs(), t.Name)
+		if p.pages > 0 {
+			query += fmt.Sprintf(" WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", p.page, p.page+p.pages)
+		}
+		rows, err := w.copy(ctx, query, t.CopyIn())
+		for try := 1; try < copyTries && (client.Code(err) == sqlerr.CodeRestart || client.Code(err) == sqlerr.CodeOverloaded); try++ {
+			rows, err = w.copy(ctx, query, t.CopyIn())
+		}
+		if err != nil {
+			return fmt.Errorf("copy %s: %w", t.Name, err)
+		}
+		copied[p.table].Add(rows)
+		j.progress("%d%%, %d rows", 100*finished.Add(1)/int64(len(pieces)), total.Add(rows))
+		return nil
+	})
+}
+
+// copy gives the rows of a query on the leader to a COPY on the follower.
+func (w way) copy(ctx context.Context, query, copyIn string) (rows int64, err error) {
 	reader, writer := io.Pipe()
 	go func() {
-		_, err := w.leader.PgConn().CopyTo(ctx, writer, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)') TO STDOUT",
-			p.table.List(), p.table.Name, p.page, p.page+pagesAtOnce))
+		_, err := w.leader.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT")
 		writer.CloseWithError(err)
 	}()
-	tag, err := w.follower.PgConn().CopyFrom(ctx, gathering{reader}, p.table.CopyIn())
+	tag, err := w.follower.PgConn().CopyFrom(ctx, gathering{reader}, copyIn)
 	// Reading on keeps the snapshot's connection usable.
 	if _, failure := io.Copy(io.Discard, reader); failure != nil {
 		return 0, failure
@@ -126,37 +187,4 @@ func (g gathering) Read(p []byte) (n int, err error) {
 		more, err = g.Reader.Read(p[n:])
 	}
 	return n, err
-}
-
-// compare brings the follower exactly to a new snapshot of the leader, and then sums up each table on both.
-func (j *job) compare(ctx context.Context, f *follower) error {
-	at, snapshot, done, err := f.leader.newSlot(ctx, fmt.Sprint(j.name, "_", j.old.PgConn().PID()), true)
-	defer done()
-	if err == nil {
-		err = f.applyUpTo(ctx, at)
-	}
-	if err != nil {
-		return err
-	}
-	var differing, compared atomic.Int64
-	err = inParallel(ctx, j.Jobs, f.way, snapshot, j.state.Tables, func(ctx context.Context, w way, t apply.Table) error {
-		sql := fmt.Sprintf("SELECT count(*), coalesce(sum(('x' || left(md5(convert_to(ROW(%s)::text, 'UTF8')), 16))::bit(64)::bigint), 0)::text FROM ONLY %s", t.List(), t.Name)
-		var rows [2]int64
-		var sums [2]string
-		err := errors.Join(w.leader.QueryRow(ctx, sql).Scan(&rows[0], &sums[0]), w.follower.QueryRow(ctx, sql).Scan(&rows[1], &sums[1]))
-		if err == nil && (rows[0] != rows[1] || sums[0] != sums[1]) {
-			differing.Add(1)
-			j.say("%s differs: it has %d rows, and its copy %d", t.Name, rows[0], rows[1])
-		}
-		compared.Add(rows[0])
-		return err
-	})
-	switch {
-	case err != nil:
-		return err
-	case differing.Load() > 0:
-		return fmt.Errorf("%d of %d tables differ", differing.Load(), len(j.state.Tables))
-	}
-	j.say("both sides are equal, in %d rows of %d tables", compared.Load(), len(j.state.Tables))
-	return nil
 }

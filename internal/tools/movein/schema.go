@@ -12,62 +12,94 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/tools/follow"
 )
 
-var (
-	//go:embed roles.sql
-	rolesSQL string
-	//go:embed obstacles.sql
-	obstaclesSQL string
-)
+//go:embed obstacles.sql
+var obstaclesSQL string
 
-// ownersSQL gives objects back to the roles that come along. A column's sequence follows its table.
+// ownersSQL gives objects back to the roles that come along. A column's sequence follows its table. What pg_database_owner has goes to that owner.
 const ownersSQL = `SELECT format('ALTER %s %s OWNER TO %I', replace(replace(type, 'statistics object', 'statistics'), 'composite ', ''), identity, rolname)
-	FROM pg_shdepend s JOIN pg_roles r ON r.oid = refobjid JOIN pg_database d ON d.oid = dbid, pg_identify_object(classid, objid, 0)
-	WHERE deptype = 'o' AND datname = current_database() AND NOT rolsuper AND identity !~ '^pg_temp' AND type NOT IN ('extension', 'default acl', 'publication', 'large object')
+	FROM pg_database d, LATERAL (SELECT classid, objid, refobjid FROM pg_shdepend WHERE deptype = 'o' AND dbid = d.oid
+		UNION SELECT tableoid, oid, datdba FROM pg_namespace WHERE nspowner = 'pg_database_owner'::regrole) s
+		JOIN pg_roles r ON r.oid = refobjid, pg_identify_object(classid, objid, 0)
+	WHERE datname = current_database() AND NOT rolsuper AND type NOT IN ('extension', 'default acl', 'publication', 'large object')
+		AND identity !~ '^pg_(toast_)?temp(_[0-9]+)?([.]|$)'
 		AND NOT EXISTS (SELECT FROM pg_depend p WHERE (p.classid, p.objid, p.objsubid) = (s.classid, s.objid, 0) AND (p.deptype IN ('e', 'i') OR p.deptype = 'a' AND type = 'sequence'))
 	ORDER BY type <> 'schema', objid`
 
-// script has the statements that make the schema, before and after the rows.
-type script struct {
-	Roles, Before, After []string
-	leftBehind           []string
-}
+// accessSQL lets sluice follow and compare where an owner has given up rights of its own, which a superuser did not need.
+// Only a role with BYPASSRLS can compare all rows once row security is forced.
+const accessSQL = `WITH relations AS (SELECT c.*, n.oid AS schema, nspowner` + relationsSQL + ` AND relkind IN ('r', 'p', 'm', 'S')),
+	forced AS (SELECT * FROM relations WHERE relforcerowsecurity)
+	SELECT statement FROM (
+		SELECT DISTINCT 1, format('GRANT USAGE ON SCHEMA %s TO sluice', schema::regnamespace) FROM relations WHERE NOT has_schema_privilege(nspowner, schema, 'USAGE')
+		UNION ALL SELECT 2, format('GRANT ALL ON %s TO sluice', oid::regclass) FROM relations
+			WHERE NOT relacl @> acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) AND NOT (SELECT rolsuper FROM pg_roles r WHERE r.oid = relowner)
+		UNION ALL SELECT 3, 'CREATE ROLE ` + reader + ` BYPASSRLS' WHERE EXISTS (TABLE forced)
+		UNION ALL SELECT 4, 'GRANT ` + reader + ` TO sluice' WHERE EXISTS (TABLE forced)
+		UNION ALL SELECT DISTINCT 5, format('GRANT USAGE ON SCHEMA %s TO ` + reader + `', schema::regnamespace) FROM forced
+		UNION ALL SELECT 6, format('GRANT SELECT ON %s TO ` + reader + `', oid::regclass) FROM forced
+	) AS statements (turn, statement) ORDER BY turn, statement`
 
-func (j *job) readRoles(ctx context.Context) (statements, leftBehind []string, err error) {
-	lines, err := j.old.texts(ctx, rolesSQL)
-	n := len(slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return strings.HasPrefix(line, "left behind") }))
-	return lines[:n], lines[n:], err
+const reader = "sluice_import"
+
+// script has the statements that make the schema, before and after the rows, and what the import has learned since.
+type script struct {
+	Roles         []roleLine
+	Before, After []string
+	// Accepted names the obstacles that the user has accepted.
+	Accepted []string
+	// Built has both sides' definitions of the objects that differed when they had just been made, as by the placement or the version.
+	Built map[string][2]string
+	// Settled is a position of the old server's. Before it, the stream may have changes of rows that a TRUNCATE hid from the copy.
+	Settled    follow.LSN
+	leftBehind []string
 }
 
 func (j *job) readScript(ctx context.Context) (s script, err error) {
 	s.Roles, s.leftBehind, err = j.readRoles(ctx)
-	before, err1 := j.dump(ctx, "pre-data")
-	after, err2 := j.dump(ctx, "post-data")
+	before, rights, err1 := j.dump(ctx, "pre-data")
+	after, laterRights, err2 := j.dump(ctx, "post-data")
 	owners, err3 := j.old.qualified(ctx, ownersSQL)
+	access, err4 := j.old.qualified(ctx, accessSQL)
+	for _, line := range s.Roles {
+		s.Before = append(s.Before, line.Make)
+	}
 	reset := []string{"RESET ALL"}
 	// The first suspension is for forced row security, and the second for the triggers that are made after the rows.
 	suspend := []string{"SELECT sluice.suspend_triggers(true)"}
-	s.Before = slices.Concat(s.Roles, before, reset, split(j.Placement), suspend)
-	s.After = slices.Concat(after, owners, reset, suspend, []string{"ANALYZE"})
-	return s, cmp.Or(err, err1, err2, err3)
+	s.Before = slices.Concat(s.Before, before, reset, split(j.Placement), suspend)
+	// A new owner gets all rights of the former one, so the rights come last.
+	s.After = slices.Concat(after, owners, rights, laterRights, access, reset, suspend, []string{"ANALYZE"})
+	s.Accepted = j.state.Script.Accepted
+	return s, cmp.Or(err, err1, err2, err3, err4)
 }
 
 var (
 	psqlGuard     = regexp.MustCompile(`(?m)^\\(un)?restrict \w{63}$`)
 	defaultsOwner = regexp.MustCompile(`^ALTER DEFAULT PRIVILEGES FOR ROLE (("[^"]*")+|\S+)`)
 	authorization = regexp.MustCompile(`^(RE)?SET SESSION AUTHORIZATION`)
+	// grantee matches a dump's GRANT or REVOKE, and finds its role.
+	grantee    = regexp.MustCompile(`(?s)^(?:GRANT|REVOKE) .* (?:TO|FROM) ((?:"[^"]*")+|[^\s";]+)(?: WITH GRANT OPTION)?;?$`)
+	ownTrigger = regexp.MustCompile(`^(CREATE (EVENT )?TRIGGER|ALTER EVENT TRIGGER|ALTER TABLE .* ENABLE ALWAYS TRIGGER) sluice_import_`)
 	// setting matches the statements that change only the session.
 	setting = regexp.MustCompile(`(?i)^(SET|RESET|SELECT pg_catalog.set_config)\b`)
 )
 
-func (j *job) dump(ctx context.Context, section string) (statements []string, err error) {
+// dump returns a section's statements, with those for rights apart.
+func (j *job) dump(ctx context.Context, section string) (statements, rights []string, err error) {
+	var owner string
+	if err := j.old.QueryRow(ctx, "SELECT datdba::regrole::text FROM pg_database WHERE datname = current_database()").Scan(&owner); err != nil {
+		return nil, nil, err
+	}
 	superusers, err := j.old.texts(ctx, "SELECT quote_ident(rolname) FROM pg_roles WHERE rolsuper")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, j.PgDump, "--section="+section, "--no-owner", "--no-publications", "--no-subscriptions", "--no-tablespaces",
@@ -75,17 +107,28 @@ func (j *job) dump(ctx context.Context, section string) (statements []string, er
 	command.Stderr = &complaint
 	out, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %s", j.PgDump, err, &complaint)
+		return nil, nil, fmt.Errorf("%s: %w: %s", j.PgDump, err, &complaint)
 	}
 	for _, text := range split(psqlGuard.ReplaceAllString(string(out), "")) {
 		if m := defaultsOwner.FindStringSubmatch(text); m != nil && slices.Contains(superusers, m[1]) {
 			text = "ALTER DEFAULT PRIVILEGES" + text[len(m[0]):]
 		}
-		if !strings.Contains(text, "EVENT TRIGGER sluice_import_") {
+		switch m := grantee.FindStringSubmatchIndex(text); {
+		case m != nil:
+			role := text[m[2]:m[3]]
+			if role == "pg_database_owner" {
+				role = owner
+			}
+			if !slices.Contains(superusers, role) {
+				rights = append(rights, text[:m[2]]+role+text[m[3]:])
+			}
+		case authorization.MatchString(text):
+			rights = append(rights, text)
+		case !ownTrigger.MatchString(text):
 			statements = append(statements, text)
 		}
 	}
-	return statements, nil
+	return statements, rights, nil
 }
 
 // split returns a text's statements, without the comments before them.
@@ -96,30 +139,53 @@ func split(text string) (statements []string) {
 	return statements
 }
 
-// check lists all obstacles, and fails if there is one.
+// obstacle is a reason not to go on. One with a Name can be accepted.
+type obstacle struct{ Name, What string }
+
+func (j *job) obstacles(ctx context.Context) ([]obstacle, error) {
+	return collect(ctx, j.old, pgx.RowToStructByPos[obstacle], obstaclesSQL, j.state.Phase == unbegun)
+}
+
+var errObstacles = errors.New("there are obstacles")
+
+// refuse lists the obstacles that have not been accepted, and fails if there is one.
+func (j *job) refuse(obstacles []obstacle) (err error) {
+	for _, o := range obstacles {
+		switch {
+		case o.Name == "":
+			j.say("obstacle: %s", o.What)
+		case slices.Contains(j.state.Script.Accepted, o.Name):
+			continue
+		default:
+			j.say("obstacle: %s; or --accept '%s'", o.What, strings.ReplaceAll(o.Name, "'", `'\''`))
+		}
+		err = errObstacles
+	}
+	return err
+}
+
+// check lists all obstacles to beginning, and fails if there is one.
 func (j *job) check(ctx context.Context) error {
-	obstacles, err := j.old.texts(ctx, obstaclesSQL)
+	obstacles, err := j.obstacles(ctx)
 	if err != nil {
 		return err
 	}
-	present, err := j.cluster.texts(ctx, "SELECT format('the cluster must be empty, and has %I.%I', nspname, relname)"+relationsSQL+" AND relkind IN ('r', 'p') LIMIT 1")
+	refusals, err := j.cluster.texts(ctx, "SELECT format('the cluster must be empty, and has %I.%I', nspname, relname)"+relationsSQL+" AND relkind IN ('r', 'p') LIMIT 1")
 	if err != nil {
 		return err
 	}
 	s, err := j.readScript(ctx)
-	if obstacles = append(obstacles, present...); err == nil && len(present) == 0 {
-		var refused []string
-		refused, err = j.rehearse(ctx, slices.Concat(s.Before, s.After))
-		obstacles = append(obstacles, refused...)
+	if err == nil && len(refusals) == 0 {
+		refusals, err = j.rehearse(ctx, slices.Concat(s.Before, s.After))
 	}
 	for _, line := range s.leftBehind {
 		j.say("%s", line)
 	}
-	for _, line := range obstacles {
-		j.say("obstacle: %s", line)
+	for _, what := range refusals {
+		obstacles = append(obstacles, obstacle{What: what})
 	}
-	if err == nil && len(obstacles) > 0 {
-		err = errors.New("there are obstacles, so nothing was changed")
+	if refused := j.refuse(obstacles); refused != nil && err == nil {
+		return fmt.Errorf("%w, so nothing was changed", refused)
 	}
 	return err
 }

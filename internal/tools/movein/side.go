@@ -21,6 +21,13 @@ var formats = map[string]string{
 	"datestyle": "ISO, MDY", "intervalstyle": "postgres", "timezone": "UTC", "extra_float_digits": "3", "bytea_output": "hex", "lc_monetary": "C",
 }
 
+// oldSettings are for the old server. Replayed rows fire no triggers. The short timeout has autovacuum give way to the fence at once.
+// Keepalives end the sessions of a command whose machine has died, which would keep its turn and its slot.
+var oldSettings = map[string]string{
+	"session_replication_role": "replica", "deadlock_timeout": "50ms", "synchronous_commit": "on",
+	"tcp_keepalives_idle": "20", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "5",
+}
+
 var settings = map[string]string{
 	"client_encoding": "UTF8", "xmloption": "content", "standard_conforming_strings": "on", "array_nulls": "on", "row_security": "off",
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
@@ -31,6 +38,7 @@ var settings = map[string]string{
 type side struct {
 	*pgx.Conn
 	config *pgx.ConnConfig
+	isOld  bool
 }
 
 func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
@@ -46,7 +54,14 @@ func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
 
 func connect(ctx context.Context, config *pgx.ConnConfig) (side, error) {
 	conn, err := pgx.ConnectConfig(ctx, config)
-	return side{conn, config}, err
+	return side{Conn: conn, config: config}, err
+}
+
+// again opens another connection to the same side.
+func (s side) again(ctx context.Context) (side, error) {
+	other, err := connect(ctx, s.config)
+	other.isOld = s.isOld
+	return other, err
 }
 
 func (s side) close() { _ = s.Close(context.Background()) }
@@ -66,22 +81,32 @@ func (s side) texts(ctx context.Context, sql string, args ...any) ([]string, err
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// qualified is texts, with all names in full.
-func (s side) qualified(ctx context.Context, sql string) (texts []string, err error) {
-	err = s.run(ctx, "BEGIN; SET LOCAL search_path = ''")
+// collect runs a query with no schema in the path, so that it prints all names in full.
+func collect[T any](ctx context.Context, s side, row pgx.RowToFunc[T], sql string, args ...any) (found []T, err error) {
+	err = s.run(ctx, "BEGIN; SET LOCAL search_path = ''; SET LOCAL jit = off")
 	if err == nil {
-		texts, err = s.texts(ctx, sql)
+		rows, _ := s.Query(ctx, sql, args...)
+		found, err = pgx.CollectRows(rows, row)
 	}
-	return texts, errors.Join(err, s.run(ctx, "ROLLBACK"))
+	return found, errors.Join(err, s.run(ctx, "ROLLBACK"))
+}
+
+func (s side) qualified(ctx context.Context, sql string) ([]string, error) {
+	return collect(ctx, s, pgx.RowTo[string], sql)
 }
 
 // relationsSQL selects from the users' own relations.
 const relationsSQL = ` FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'sluice', 'sluice_import')
 	AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')`
 
-const tablesSQL = `SELECT json_build_object('Name', format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')), 'Keyed', key IS NOT NULL, 'Columns', (
-		SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, atttypmod), 'Key', coalesce(attnum = ANY (key), true)) ORDER BY attname)
-		FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''))::text
+// nameSQL is the Name of an apply.Table.
+const nameSQL = `format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""'))`
+
+const tablesSQL = `SELECT json_build_object('Name', ` + nameSQL + `, 'Keyed', key IS NOT NULL, 'Columns', (
+		SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, atttypmod), 'Key', coalesce(attnum = ANY (key), true),
+			'XML', (SELECT typoutput = 'xml_out'::regproc FROM pg_type y WHERE y.oid = atttypid)) ORDER BY attname)
+		FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+		'Generated', (SELECT json_agg(attname ORDER BY attname) FROM pg_attribute WHERE attrelid = t.oid AND NOT attisdropped AND attgenerated <> ''))::text
 	FROM (SELECT c.oid, nspname, relname, (SELECT indkey[:indnkeyatts - 1] FROM pg_index
 		WHERE indrelid = c.oid AND indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
 			AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (indkey) AND attgenerated <> '')) AS key` + relationsSQL + ` AND relkind = 'r') AS t
@@ -97,7 +122,12 @@ func (s side) tables(ctx context.Context) (tables []apply.Table, err error) {
 
 // publish makes a publication anew. It locks one table at a time.
 func (s side) publish(ctx context.Context, name string, tables []apply.Table) error {
-	statements := []string{"DROP PUBLICATION IF EXISTS " + name, "CREATE PUBLICATION " + name}
+	// From 18 on, PostgreSQL refuses to change a row whose identity has a generated column that is not published.
+	options, err := s.texts(ctx, "SELECT ' WITH (publish_generated_columns = stored)' WHERE current_setting('server_version_num')::int >= 180000")
+	if err != nil {
+		return err
+	}
+	statements := []string{"DROP PUBLICATION IF EXISTS " + name, "CREATE PUBLICATION " + name + strings.Join(options, "")}
 	for _, t := range tables {
 		statements = append(statements, "ALTER PUBLICATION "+name+" ADD TABLE ONLY "+t.Name)
 	}
@@ -106,7 +136,11 @@ func (s side) publish(ctx context.Context, name string, tables []apply.Table) er
 
 // newSlot returns where one begins, and the name of its snapshot, which lasts until done is called.
 func (s side) newSlot(ctx context.Context, name string, temporary bool) (at follow.LSN, snapshot string, done func(), err error) {
-	conn, err := follow.Connect(ctx, &s.config.Config)
+	config := s.config.Config.Copy()
+	if temporary && s.isOld { // it waits for the writers of all databases
+		config.RuntimeParams["lock_timeout"] = "1min"
+	}
+	conn, err := follow.Connect(ctx, config)
 	if err != nil {
 		return 0, "", func() {}, err
 	}
@@ -130,48 +164,41 @@ func (s side) dropSlot(ctx context.Context, name string) error {
 	return nil
 }
 
+// position returns up to where a follower has the leader's changes. On the cluster it waits for a commit that a dead command has left
+// under way. On the old server the command's turn has done that.
 func (s side) position(ctx context.Context) (at follow.LSN, err error) {
-	err = s.QueryRow(ctx, "SELECT lsn::text FROM sluice_import.position FOR UPDATE").Scan(&at)
+	sql := "SELECT lsn::text FROM sluice_import.position"
+	if !s.isOld {
+		sql += " FOR UPDATE"
+	}
+	err = s.QueryRow(ctx, sql).Scan(&at)
 	return at, err
 }
 
-func setPosition(at follow.LSN) string {
+func (s side) setPosition(at follow.LSN) string {
+	if s.isOld {
+		return fmt.Sprintf("COMMENT ON VIEW sluice_import.position IS '%v'", at)
+	}
 	return fmt.Sprintf("UPDATE sluice_import.position SET lsn = '%v'", at)
 }
 
-func fenceFunction(body string) string {
-	return "CREATE OR REPLACE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$"
-}
-
-// fence refuses writes from now on, and waits for those under way. It holds one table at a time, and so cannot deadlock.
-func (s side) fence(ctx context.Context) error {
-	triggers, err := s.texts(ctx, `SELECT format('SET LOCAL lock_timeout = ''5s''; CREATE OR REPLACE TRIGGER sluice_import_fence
-		BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %I.%I EXECUTE FUNCTION sluice_import.fence()', nspname, relname)`+relationsSQL+" AND relkind IN ('r', 'p')")
-	if err != nil {
-		return err
-	}
-	return s.run(ctx, append([]string{fenceFunction("RAISE read_only_sql_transaction USING MESSAGE = 'this database has been moved, and takes no more writes'")}, triggers...)...)
-}
-
-func (s side) unfence(ctx context.Context) error { return s.run(ctx, fenceFunction("RETURN NULL")) }
-
 // stopLeading drops what lets the other side follow this one.
 func (s side) stopLeading(ctx context.Context, name string) error {
-	drops, err := s.texts(ctx, "SELECT 'DROP EVENT TRIGGER ' || evtname FROM pg_event_trigger WHERE evtname IN ('sluice_import_changes', 'sluice_import_drops')")
-	if err == nil {
-		err = s.dropSlot(ctx, name)
-	}
-	if err != nil {
+	if err := s.dropSlot(ctx, name); err != nil {
 		return err
 	}
-	return s.run(ctx, append(drops, "DROP PUBLICATION IF EXISTS "+name)...)
+	return s.run(ctx, "DROP PUBLICATION IF EXISTS "+name)
 }
 
-// clean removes all that the import has made for itself.
+// clean removes all that the import has made for itself, and so lets the side take writes.
 func (s side) clean(ctx context.Context, name string) error {
-	drops, err := s.texts(ctx, "SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgname = 'sluice_import_fence'")
+	drops, err := s.texts(ctx, `SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgname = 'sluice_import_fence'
+		UNION ALL SELECT 'DROP OWNED BY `+reader+`; DROP ROLE `+reader+`' FROM pg_roles WHERE rolname = '`+reader+`' AND NOT $1`, s.isOld)
 	if err == nil {
 		err = s.stopLeading(ctx, name)
+	}
+	if err == nil {
+		err = s.unfence(ctx)
 	}
 	if err != nil {
 		return err

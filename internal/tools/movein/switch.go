@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/follow"
@@ -15,17 +12,28 @@ import (
 // Writes are stopped once catching up takes less than closeEnough, or has ceased to get quicker.
 const closeEnough = 300 * time.Millisecond
 
-// handOver stops the leader's writes, and gives the follower all of them. It returns when they stopped. If it fails, they go on.
+// handOver stops the leader's writes, and gives the follower all of them. It returns when they stopped. If it fails, the caller must let them go on.
+//
+// It proves both sides equal at one moment while writes go on. From there the stream has every change of rows, so that
+// only objects, roles, materialized views and sequences need another look once writes have stopped.
 func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error) {
+	if err := w.leader.unfence(ctx); err != nil { // after a command that died half way
+		return stopped, err
+	}
+	if err := w.leader.awaitWriters(ctx, fencePatience); err != nil {
+		return stopped, fmt.Errorf("stop the writes: %w", err)
+	}
 	f, err := j.follow(ctx, w)
 	if err != nil {
 		return stopped, err
 	}
 	defer f.close()
-	if j.Action == Back { // DDL on the cluster can change rows without a trace in the feed
-		if err := j.compare(ctx, f); err != nil {
-			return stopped, err
-		}
+	refreshes, err := w.leader.refreshes(ctx)
+	if err == nil {
+		err = j.compare(ctx, f)
+	}
+	if err != nil {
+		return stopped, err
 	}
 	j.say("catching up")
 	for last := time.Duration(0); ; {
@@ -40,19 +48,30 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 		last = took
 	}
 	stopped = time.Now()
-	if err = w.leader.fence(ctx); err != nil {
-		err = fmt.Errorf("stop the writes: %w", err)
-	} else if err = f.catchUp(ctx); err == nil {
-		err = copySequences(ctx, w)
+	if err := w.leader.fence(ctx); err != nil {
+		return stopped, fmt.Errorf("stop the writes: %w", err)
 	}
-	return stopped, err
+	if err = f.catchUp(ctx); err == nil {
+		err = j.compareObjects(ctx)
+	}
+	if err != nil {
+		return stopped, err
+	}
+	if now, err := w.leader.refreshes(ctx); err != nil {
+		return stopped, err
+	} else if now != refreshes || !w.leader.isOld {
+		if err := j.carryViews(ctx, w); err != nil {
+			return stopped, err
+		}
+	}
+	return stopped, copySequences(ctx, w)
 }
 
 // letWrite undoes a fence, on a connection of its own, since the command may have been interrupted.
 func letWrite(ctx context.Context, leader side) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
-	s, err := connect(ctx, leader.config)
+	s, err := leader.again(ctx)
 	if err == nil {
 		defer s.close()
 		err = s.unfence(ctx)
@@ -63,36 +82,13 @@ func letWrite(ctx context.Context, leader side) error {
 	return nil
 }
 
-func copySequences(ctx context.Context, w way) error {
-	reads, err := w.leader.texts(ctx, `SELECT format('SELECT format(''SELECT setval(%%L, %%s, %%L)'', %L, last_value, is_called) FROM %1$s', format('%I.%I', nspname, relname))`+
-		relationsSQL+" AND relkind = 'S'")
-	if err != nil || len(reads) == 0 {
-		return err
-	}
-	results, err := w.leader.PgConn().Exec(ctx, strings.Join(reads, ";")).ReadAll()
-	if err != nil {
-		return err
-	}
-	var writes []string
-	for _, r := range results {
-		writes = append(writes, string(r.Rows[0][0]))
-	}
-	return w.follower.run(ctx, strings.Join(writes, ";"))
-}
-
 func (j *job) switchOver(ctx context.Context) error {
-	roles, _, err := j.readRoles(ctx)
-	if err == nil {
-		err = j.cluster.dropSlot(ctx, j.name)
-	}
+	err := j.cluster.dropSlot(ctx, j.name)
 	if err == nil {
 		err = j.cluster.publish(ctx, j.name, j.state.Tables)
 	}
 	if err != nil {
 		return err
-	}
-	if !slices.Equal(roles, j.state.Script.Roles) {
-		j.say("left behind: changes of roles or settings since the copy")
 	}
 	var at follow.LSN
 	stopped, err := j.handOver(ctx, way{j.old, j.cluster})
@@ -100,7 +96,7 @@ func (j *job) switchOver(ctx context.Context) error {
 		err = j.cluster.QueryRow(ctx, "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'pgoutput')", j.name).Scan(&at)
 	}
 	if err == nil {
-		err = j.old.run(ctx, setPosition(at))
+		err = j.old.run(ctx, j.old.setPosition(at))
 	}
 	if err != nil {
 		return errors.Join(err, letWrite(ctx, j.old))
@@ -114,13 +110,6 @@ func (j *job) switchOver(ctx context.Context) error {
 }
 
 func (j *job) switchBack(ctx context.Context) error {
-	for _, s := range []side{j.cluster, j.old} {
-		if tables, err := s.tables(ctx); err != nil {
-			return err
-		} else if !reflect.DeepEqual(tables, j.state.Tables) {
-			return errors.New("tables or columns have changed since the switch, so it cannot be undone")
-		}
-	}
 	stopped, err := j.handOver(ctx, way{j.cluster, j.old})
 	if err != nil {
 		return errors.Join(err, letWrite(ctx, j.cluster))

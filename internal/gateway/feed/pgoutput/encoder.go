@@ -108,10 +108,10 @@ func (e *Encoder) begin(r *route) {
 		b := order.AppendUint64(order.AppendUint64(append(e.message, 'B'), uint64(e.txn.Commit)), uint64(e.txn.Time-Epoch))
 		e.emit(e.began, order.AppendUint32(b, uint32(firstXid+e.began/entry.Size(0, 0)%xids)))
 	}
-	if e.described[r.own.OID] == r {
+	if e.described[r.own.OID] == r && e.described[r.shown.OID].showsAs(r) {
 		return
 	}
-	e.described[r.own.OID] = r
+	e.described[r.own.OID], e.described[r.shown.OID] = r, r
 	if e.describe(&r.shown); r.shown.OID != r.own.OID {
 		e.describe(new(r.own.with(r.shown.columnNames())))
 	}

@@ -96,6 +96,12 @@ func routeOf(l *Layout, names []string) (*route, error) {
 	return r, nil
 }
 
+// showsAs reports whether two routes describe their table alike. A consumer keeps one description for all partitions of a root.
+func (r *route) showsAs(other *route) bool {
+	a, b := &r.shown, &other.shown
+	return r == other || a.OID == b.OID && a.Schema == b.Schema && a.Name == b.Name && a.Identity == b.Identity && slices.Equal(a.Columns, b.Columns)
+}
+
 func (t *Table) with(columns []string) Table {
 	narrow := *t
 	narrow.Columns = slices.DeleteFunc(slices.Clone(t.Columns), func(c Column) bool { return !slices.Contains(columns, c.Name) })

@@ -21,13 +21,15 @@ type Batch struct {
 	relations map[uint32]*Table
 	changes   map[*Table]*changes
 	emptied   []string
+	// computed marks the generated columns of each relation of the stream.
+	computed map[uint32][]bool
 	// Size is roughly the bytes of those changes.
 	Size int
 }
 
 // NewBatch returns an empty one, for one stream.
 func NewBatch(tables []Table) *Batch {
-	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}}
+	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}, computed: map[uint32][]bool{}}
 	for _, t := range tables {
 		t.Columns = slices.Clone(t.Columns)
 		b.tables[t.Name] = &t
@@ -46,16 +48,27 @@ func (b *Batch) Add(message pglogrepl.Message) error {
 	case *pglogrepl.RelationMessage:
 		name := pgx.Identifier{m.Namespace, m.RelationName}.Sanitize()
 		t := b.tables[name]
-		if t == nil || !t.takeOrder(m.Columns) {
+		if t == nil {
+			return MismatchError(name)
+		}
+		var stored []*pglogrepl.RelationMessageColumn
+		computed := make([]bool, len(m.Columns))
+		for i, c := range m.Columns {
+			if computed[i] = slices.Contains(t.Generated, c.Name); !computed[i] {
+				stored = append(stored, c)
+			}
+		}
+		b.computed[m.RelationID] = computed
+		if !t.takeOrder(stored) {
 			return MismatchError(name)
 		}
 		b.relations[m.RelationID] = t
 	case *pglogrepl.InsertMessage:
-		b.of(m.RelationID).insert(b.row(m.Tuple))
+		b.of(m.RelationID).insert(b.row(m.RelationID, m.Tuple))
 	case *pglogrepl.UpdateMessage:
-		b.of(m.RelationID).update(b.row(cmp.Or(m.OldTuple, m.NewTuple)).values, b.row(m.NewTuple))
+		b.of(m.RelationID).update(b.row(m.RelationID, cmp.Or(m.OldTuple, m.NewTuple)).values, b.row(m.RelationID, m.NewTuple))
 	case *pglogrepl.DeleteMessage:
-		b.of(m.RelationID).remove(b.row(m.OldTuple).values)
+		b.of(m.RelationID).remove(b.row(m.RelationID, m.OldTuple).values)
 	case *pglogrepl.TruncateMessage:
 		for _, id := range m.RelationIDs {
 			delete(b.changes, b.relations[id])
@@ -80,12 +93,16 @@ func (t *Table) takeOrder(sent []*pglogrepl.RelationMessageColumn) bool {
 // overhead is about what a row or a value takes besides its text.
 const overhead = 32
 
-func (b *Batch) row(tuple *pglogrepl.TupleData) newRow {
+func (b *Batch) row(relation uint32, tuple *pglogrepl.TupleData) newRow {
+	var stored pglogrepl.TupleData
 	b.Size += overhead
-	for _, c := range tuple.Columns {
-		b.Size += overhead + len(c.Data)
+	for i, c := range tuple.Columns {
+		if !b.computed[relation][i] {
+			b.Size += overhead + len(c.Data)
+			stored.Columns = append(stored.Columns, c)
+		}
 	}
-	return rowOf(tuple)
+	return rowOf(&stored)
 }
 
 func (b *Batch) of(relation uint32) *changes {
@@ -97,7 +114,8 @@ func (b *Batch) of(relation uint32) *changes {
 }
 
 // Write empties the batch into a connection's open transaction. Both servers must print values alike.
-func (b *Batch) Write(ctx context.Context, conn *pgx.Conn) error {
+// If rows may be missing, because a later TRUNCATE was in the copy already, it passes over their changes.
+func (b *Batch) Write(ctx context.Context, conn *pgx.Conn, mayLack bool) error {
 	for _, name := range b.emptied { // TRUNCATE minds foreign keys even when they are off
 		if _, err := conn.Exec(ctx, "DELETE FROM ONLY "+name); err != nil {
 			return err
@@ -106,10 +124,10 @@ func (b *Batch) Write(ctx context.Context, conn *pgx.Conn) error {
 	for _, c := range b.changes {
 		rows, err := c.deleteGone(ctx, conn)
 		if err == nil {
-			rows, err = c.finish(rows)
+			rows, err = c.finish(rows, mayLack)
 		}
 		if err == nil && rows != nil {
-			_, err = conn.PgConn().CopyFrom(ctx, copyText(rows), c.CopyIn())
+			_, err = conn.PgConn().CopyFrom(ctx, c.copyText(rows), c.CopyIn())
 		}
 		if err != nil {
 			return fmt.Errorf("write %s: %w", c.Name, err)
@@ -127,6 +145,27 @@ func (t *Table) List() string {
 		names = append(names, sqltext.Quote(c.Name))
 	}
 	return strings.Join(names, ", ")
+}
+
+// PostgreSQL drops a leading line end each time that it prints XML. So a value goes in with one more, and then prints as it did.
+func (c Column) input(printed []byte) string {
+	if c.XML && bytes.HasPrefix(printed, []byte("\n")) {
+		return "\n" + string(printed)
+	}
+	return string(printed)
+}
+
+// Outputs returns the columns as SQL whose values CopyIn takes.
+func (t *Table) Outputs() string {
+	var outputs []string
+	for _, c := range t.Columns {
+		output := sqltext.Quote(c.Name)
+		if c.XML {
+			output = fmt.Sprintf(`CASE WHEN %s IS NOT NULL THEN regexp_replace(concat(%[1]s), '^\n', E'\n\n') END`, output)
+		}
+		outputs = append(outputs, output)
+	}
+	return strings.Join(outputs, ", ")
 }
 
 // CopyIn returns the statement that loads the columns.
@@ -151,7 +190,7 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 		}
 		if column.Key {
 			key, casts, arrays = append(key, name), append(casts, "gone."+name+"::"+column.Type), append(arrays, fmt.Sprintf("$%d::text[]", len(args)))
-			args = append(args, columnOf(gone, i))
+			args = append(args, columnOf(gone, i, column))
 		}
 	}
 	condition := "(%s) IN (SELECT %s"
@@ -169,10 +208,10 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 	})
 }
 
-func columnOf(rows [][]values, column int) (texts []*string) {
+func columnOf(rows [][]values, at int, column Column) (texts []*string) {
 	for _, gone := range rows {
-		if texts = append(texts, nil); gone[0][column] != nil {
-			texts[len(texts)-1] = new(string(gone[0][column]))
+		if texts = append(texts, nil); gone[0][at] != nil {
+			texts[len(texts)-1] = new(column.input(gone[0][at]))
 		}
 	}
 	return texts
@@ -180,14 +219,14 @@ func columnOf(rows [][]values, column int) (texts []*string) {
 
 var copyEscapes = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`)
 
-func copyText(rows []values) *bytes.Buffer {
+func (t *Table) copyText(rows []values) *bytes.Buffer {
 	var text bytes.Buffer
 	for _, row := range rows {
 		for i, value := range row {
 			if i > 0 {
 				text.WriteByte('\t')
 			}
-			if _, _ = copyEscapes.WriteString(&text, string(value)); value == nil {
+			if _, _ = copyEscapes.WriteString(&text, t.Columns[i].input(value)); value == nil {
 				text.WriteString(`\N`)
 			}
 		}

@@ -19,6 +19,8 @@ type Table struct {
 	Name string
 	// Columns are those that are not generated.
 	Columns []Column
+	// Generated names the others, which the follower computes anew.
+	Generated []string
 	// Keyed says that the Key columns name one row. Otherwise they are all columns, and rows may be equal.
 	Keyed bool
 }
@@ -26,7 +28,7 @@ type Table struct {
 // Column is one of a Table's. Its Type is SQL.
 type Column struct {
 	Name, Type string
-	Key        bool
+	Key, XML   bool
 }
 
 // values has the text of each column. NULL is nil.
@@ -108,19 +110,22 @@ func (c *changes) needsRows() bool {
 }
 
 // finish takes all stored rows that had a key in gone, and returns those to put in their place.
-func (c *changes) finish(deleted []values) (rows []values, err error) {
+func (c *changes) finish(deleted []values, mayLack bool) (rows []values, err error) {
 	stored := map[string][]values{}
 	for _, v := range deleted {
 		stored[c.keyOf(v)] = append(stored[c.keyOf(v)], v)
 	}
 	for key, gone := range c.gone {
-		if len(stored[key]) < len(gone) {
+		if len(stored[key]) < len(gone) && !mayLack {
 			return nil, fmt.Errorf("the two sides differ: %s lacks the row %.200q, so something else has written to it", c.Name, gone[0])
 		}
-		rows = append(rows, stored[key][len(gone):]...)
+		rows = append(rows, stored[key][min(len(gone), len(stored[key])):]...)
 	}
 	for _, made := range c.made {
 		for _, r := range made {
+			if len(r.unchanged) > 0 && len(stored[r.origin]) == 0 {
+				continue
+			}
 			for _, i := range r.unchanged {
 				r.values[i] = stored[r.origin][0][i]
 			}

@@ -55,7 +55,7 @@ func TestABatchHasTheEffectOfItsChanges(t *testing.T) {
 				leader = change(random, leader, c)
 			}
 			stays := func(v values) bool { return c.gone[c.keyOf(v)] == nil }
-			added, err := c.finish(slices.DeleteFunc(slices.Clone(follower), stays))
+			added, err := c.finish(slices.DeleteFunc(slices.Clone(follower), stays), false)
 			follower = append(slices.DeleteFunc(follower, func(v values) bool { return !stays(v) }), added...)
 			if err != nil || !slices.Equal(printed(follower), printed(leader)) {
 				t.Fatalf("seed %d: got %v and %v, want %v", seed, follower, err, leader)

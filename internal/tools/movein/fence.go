@@ -1,0 +1,95 @@
+package movein
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/alarm"
+)
+
+// fencePatience is for how long a switch waits for a writer.
+const fencePatience = 5 * time.Second
+
+type openError struct {
+	xid      string
+	patience time.Duration
+}
+
+func (e openError) Error() string {
+	return fmt.Sprintf("the transaction %s has stayed open for %v", e.xid, e.patience)
+}
+
+// awaitWriters waits for the end of the old database's transactions that have written so far. The cluster's are kept out by its DDL.
+func (s side) awaitWriters(ctx context.Context, patience time.Duration) error {
+	const writersSQL = `SELECT xid FROM (SELECT backend_xid::text, datname FROM pg_stat_activity WHERE backend_type <> 'autovacuum worker'
+		UNION ALL SELECT transaction::text, database FROM pg_prepared_xacts) AS writers (xid, database) WHERE database = current_database() AND xid IS NOT NULL`
+	if !s.isOld {
+		return nil
+	}
+	open, err := s.texts(ctx, writersSQL)
+	for began := time.Now(); err == nil && len(open) > 0; {
+		if time.Since(began) > patience {
+			return openError{open[0], patience}
+		}
+		alarm.Sleep(ctx, 10*time.Millisecond)
+		open, err = s.texts(ctx, writersSQL+" AND xid = ANY ($1)", open)
+	}
+	return err
+}
+
+// setFence returns the statement by which a side's triggers refuse writes, or cease to. It takes no lock.
+func (s side) setFence(up bool) string {
+	if s.isOld {
+		return fmt.Sprintf("CREATE OR REPLACE FUNCTION sluice_import.is_fenced() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN %t; END'", up)
+	}
+	body := "RETURN NULL"
+	if up {
+		body = "RAISE read_only_sql_transaction USING MESSAGE = 'this database has been moved, and takes no more writes'"
+	}
+	return "CREATE OR REPLACE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$"
+}
+
+// fence refuses writes and sequence values from now on, and waits for those under way. It holds one table at a time, and so cannot deadlock.
+// The old server also refuses DDL, and sessions that fire no ordinary triggers.
+func (s side) fence(ctx context.Context) error {
+	trigger := fmt.Sprintf("SET LOCAL lock_timeout = '%v'; ", fencePatience) +
+		"CREATE OR REPLACE TRIGGER sluice_import_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$I.%2$I EXECUTE FUNCTION sluice_import.fence()"
+	if s.isOld {
+		trigger += "; ALTER TABLE ONLY %1$I.%2$I ENABLE ALWAYS TRIGGER sluice_import_fence"
+	}
+	triggers, err := s.texts(ctx, "SELECT format($1, nspname, relname)"+relationsSQL+" AND relkind IN ('r', 'p')", trigger)
+	if err == nil {
+		err = s.run(ctx, append([]string{s.setFence(true)}, triggers...)...)
+	}
+	if err == nil {
+		err = s.freeze(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// An open migration, or a large object, has kept none of those waiting.
+	return s.awaitWriters(ctx, fencePatience)
+}
+
+// isFenced is for the old server, which need not have an import.
+func (s side) isFenced(ctx context.Context) (fenced bool, err error) {
+	if err = s.QueryRow(ctx, "SELECT to_regproc('sluice_import.is_fenced') IS NOT NULL").Scan(&fenced); fenced {
+		err = s.QueryRow(ctx, "SELECT sluice_import.is_fenced()").Scan(&fenced)
+	}
+	return fenced, err
+}
+
+func (s side) unfence(ctx context.Context) error {
+	if s.isOld {
+		if fenced, err := s.isFenced(ctx); err != nil || !fenced {
+			return err
+		}
+	}
+	thaw, err := s.thaw(ctx)
+	if err != nil {
+		return err
+	}
+	return s.run(ctx, strings.Join(append(thaw, s.setFence(false)), ";"))
+}

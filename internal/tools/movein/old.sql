@@ -1,0 +1,63 @@
+-- What the import keeps on the old server. None of it is a logged table, which a publication FOR ALL TABLES would send to
+-- subscribers that lack it. So what must last is in comments.
+CREATE VIEW sluice_import.position AS SELECT obj_description(to_regclass('sluice_import.position'), 'pg_class')::pg_lsn AS lsn;
+-- A crash empties this, but also ends the command, and the next one compares both sides anew.
+CREATE UNLOGGED TABLE sluice_import.schema_changes (what text);
+CREATE SEQUENCE sluice_import.refreshes;
+
+-- It takes a superuser to pass for the import.
+CREATE FUNCTION sluice_import.is_import() RETURNS boolean LANGUAGE sql AS $$
+  SELECT current_setting('session_replication_role') = 'replica' AND current_setting('application_name') = 'sluice import'
+$$;
+
+-- The flag is a function's body, since that reaches transactions with older snapshots too.
+CREATE FUNCTION sluice_import.is_fenced() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN false; END';
+
+CREATE FUNCTION sluice_import.check_fence() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF sluice_import.is_fenced() AND NOT sluice_import.is_import() THEN
+    RAISE read_only_sql_transaction USING MESSAGE = 'this database has been moved, and takes no more writes';
+  END IF;
+END $$;
+
+CREATE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM sluice_import.check_fence();
+  RETURN NULL;
+END $$;
+
+CREATE FUNCTION sluice_import.note_change() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  objects text[];
+  publication CONSTANT name := (SELECT pubname FROM pg_publication, pg_database d WHERE pubname = 'sluice_import_' || d.oid AND datname = current_database() AND pubupdate);
+BEGIN
+  IF sluice_import.is_import() OR tg_tag = 'REINDEX' THEN
+    RETURN;
+  ELSIF tg_event = 'sql_drop' THEN
+    objects := ARRAY(SELECT object_identity FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary AND NOT EXISTS (
+      SELECT WHERE object_type IN ('trigger', 'rule', 'policy') AND address_names[1] ~ '^pg_temp(_[0-9]+)?$'));
+  ELSE
+    objects := ARRAY(SELECT object_identity FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp' AND NOT EXISTS (
+      SELECT FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+      WHERE (pg_depend.classid, pg_depend.objid) = (pg_event_trigger_ddl_commands.classid, pg_event_trigger_ddl_commands.objid) AND deptype = 'a' AND relpersistence = 't'));
+  END IF;
+  IF objects = '{}' THEN
+    RETURN;
+  END IF;
+  PERFORM sluice_import.check_fence();
+  IF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
+    PERFORM nextval('sluice_import.refreshes');
+    RETURN;
+  END IF;
+  INSERT INTO sluice_import.schema_changes VALUES (concat_ws(' ', tg_tag, objects[1]));
+  -- The import is over by now, and its publication must not keep a table that has lost its key from being updated.
+  IF tg_event = 'ddl_command_end' AND EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = publication AND relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL)
+  THEN
+    EXECUTE format('ALTER PUBLICATION %I SET (publish = %L)', publication, 'insert');
+  END IF;
+END $$;
+CREATE EVENT TRIGGER sluice_import_changes ON ddl_command_end EXECUTE FUNCTION sluice_import.note_change();
+CREATE EVENT TRIGGER sluice_import_drops ON sql_drop EXECUTE FUNCTION sluice_import.note_change();
+ALTER EVENT TRIGGER sluice_import_changes ENABLE ALWAYS;
+ALTER EVENT TRIGGER sluice_import_drops ENABLE ALWAYS;
