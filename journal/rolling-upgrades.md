@@ -36,7 +36,10 @@ The command runs the last DDL transaction itself. Left to the gateways, each wou
 
 `sluice verify --upgrade-to` moves one shard, a gateway and a meta node to the new program and back, then moves all, raises the level, and sees an old node of each kind refuse to start. `TestRollingUpgrade` builds a next release whose requests end in a field that this one refuses, with a new step and function.
 
+## Level 7 does not roll
+
+It was to be the first real test, and its fixes did not fit the rules. They change what a gateway may assume of a shard's locks and of stored bodies, and most change the catalog's functions in place. Rolling would have meant keeping each wrong behaviour beside the right one for a level. So the oldest link version is 7, old and new nodes refuse each other, and the level leaps once all meta nodes run the new program.
+
 ## What is left
 
 - No two real releases have run together yet. The rules in the contributors' guide bind the next one, and only the wire's layout is pinned by a test.
-- A release that passes over a level is refused, even after a full stop.
