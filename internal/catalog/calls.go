@@ -245,11 +245,8 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 		common := c.CarriedSettings()
 		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
 	}
-	defers := func(r *Relation) bool {
-		return slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.Deferrable })
-	}
 	code := f.layout().With(routine.Calling{
-		Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], defers),
+		Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], f.defersOn),
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
@@ -337,6 +334,24 @@ func (c *Catalog) CallsRowByRow(tables []uint32) bool {
 		f := c.functionByOID[t.Function]
 		return f != nil && f.Calls && !t.Deferrable
 	})
+}
+
+// DefersWritesOfKeys reports whether a deferrable trigger may write a table that has a deferrable key, or that one refers to.
+func (c *Catalog) DefersWritesOfKeys() bool {
+	var written Footprint
+	for _, f := range c.functions {
+		if f.Trigger && slices.ContainsFunc(c.fired()[f.OID], f.defersOn) {
+			written.Add(f.Footprint)
+		}
+	}
+	writes := func(oid uint32) bool { return written[oid]&(Writes|CallWrites) != 0 }
+	return written != nil && slices.ContainsFunc(c.relations, func(r *Relation) bool {
+		return writes(r.OID) && r.Deferrable || slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Deferrable && writes(k.Parent) })
+	})
+}
+
+func (f *Function) defersOn(r *Relation) bool {
+	return slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.Deferrable })
 }
 
 // FiresBeforeInsert reports whether any of them has such a trigger, which may call or skip its row.

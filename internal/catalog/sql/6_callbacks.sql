@@ -440,7 +440,7 @@ DECLARE
   reply jsonb;
 BEGIN
   IF (timing = 'AFTER' AND state[1] = 0 AND state[5] >= 0 AND sluice.backend_trigger_depth() = state[4] + 1
-    AND sluice.backend_query() ~* '^([[:space:]]|/[*][^*]*[*]/)*SET[[:space:]]') IS NOT TRUE THEN
+    AND sluice.backend_query() ~* '^([[:space:]]|/[*][^*]*[*]/)*(SET[[:space:]]|SELECT FROM sluice[.]fire_triggers[(][)]$)') IS NOT TRUE THEN
     RETURN false;
   END IF;
   batch := nullif(split_part(split_part(sluice.backend_setting(pg_sluice.event_list(place), true), pg_sluice.event(operation, target, place), 2), ';', 1), '');
@@ -454,6 +454,15 @@ BEGIN
   END IF;
   state[10] := batch;
   RETURN pg_sluice.set_state(state) IS NULL;
+END $$;
+
+-- Fires the users' deferred triggers, as far as the caller may name them, and leaves other constraints deferred. They get the session's path.
+CREATE FUNCTION sluice.deferrable_triggers() RETURNS oid[] LANGUAGE sql STABLE
+  RETURN sluice.constraints_by_access(ARRAY(SELECT tgconstraint FROM pg_trigger WHERE oid >= 16384 AND tgdeferrable AND NOT tgisinternal), true);
+
+CREATE FUNCTION sluice.fire_triggers() RETURNS SETOF void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE sluice.constraints_command(sluice.deferrable_triggers(), false);
 END $$;
 
 -- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.

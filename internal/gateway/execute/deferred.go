@@ -15,12 +15,16 @@ import (
 // CheckDeferred must come before a commit. It fires the deferred triggers, and checks the deferred
 // constraints that span shards. Either would stop the commit otherwise. The triggers' calls may defer further checks.
 func (x *Executor) CheckDeferred(env *Env) error {
-	for len(env.deferring) > 0 {
+	// Within a deferred trigger the keys must still be deferred, on every shard.
+	for keepKeys := len(env.deferring) > 0 && env.Catalog.DefersWritesOfKeys(); len(env.deferring) > 0; keepKeys = false {
 		shards := slices.DeleteFunc(slices.Sorted(maps.Keys(env.deferring)), func(shard int) bool { return !env.txn.Reached(shard) })
-		if env.deferring = nil; len(shards) == 0 {
+		if !keepKeys || len(shards) == 0 {
+			env.deferring = nil
+		}
+		if len(shards) == 0 {
 			return nil
 		}
-		if err := x.fireDeferred(env, shards); errors.Is(err, txn.ErrStaleSchema) {
+		if err := x.fireDeferred(env, shards, keepKeys); errors.Is(err, txn.ErrStaleSchema) {
 			return txn.RestartOutdated()
 		} else if err != nil {
 			return err
@@ -29,13 +33,16 @@ func (x *Executor) CheckDeferred(env *Env) error {
 	return nil
 }
 
-func (x *Executor) fireDeferred(env *Env, shards []int) error {
+func (x *Executor) fireDeferred(env *Env, shards []int, keepKeys bool) error {
 	p, err := x.called.Plan(env.Context, env.Catalog, nil, "SET CONSTRAINTS ALL IMMEDIATE")
 	if err != nil {
 		return err
 	}
 	q := p.Statement.(*plan.Query)
 	s := shardwire.Statement{SQL: p.SQL, Effect: q.Effect, Access: q.Access}
+	if keepKeys {
+		s.SQL = "SELECT FROM sluice.fire_triggers()"
+	}
 	if s.Access.Writes == "" {
 		s.Access.Refers = env.Catalog.Tables(env.Catalog.DeferredParents(), catalog.Refers)
 	}

@@ -196,7 +196,7 @@ func (b *builder) replaceQuery(p place, q *scope.Query) (failure error) {
 		b.skipItems(q)
 	}
 	undo := b.narrowWithin(bound, q)
-	f, err := b.plan(q.Node(), false)
+	f, err := b.plan(b.guarded(bound, q), false)
 	if undo(); err != nil {
 		return err
 	}

@@ -32,4 +32,22 @@ INSERT INTO jobs SELECT 1, g % 1400 = 0 FROM generate_series(1, 3000) g
 INSERT INTO jobs VALUES (7); INSERT INTO jobs VALUES (8); INSERT INTO jobs VALUES (9); INSERT INTO jobs VALUES (10)
 COMMIT
 SELECT string_agg(what, ' ' ORDER BY id) FROM fired
+
+-- Within them keys are still deferred, and a trigger can give a later statement's row its parent.
+CREATE TABLE orders (id int)
+CREATE TABLE invoices (id int PRIMARY KEY, total int)
+CREATE TABLE lines (id int REFERENCES invoices INITIALLY DEFERRED, amount int)
+CREATE TABLE notes (k int, invoice int REFERENCES invoices INITIALLY DEFERRED)
+sluice: SELECT create_distributed_table('orders', 'id'), create_distributed_table('invoices', 'id'), create_distributed_table('lines', 'id'), create_distributed_table('notes', 'k')
+CREATE FUNCTION bill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO lines VALUES (NEW.id + 1, 5); INSERT INTO notes VALUES (NEW.id + 2, NEW.id + 1);
+  INSERT INTO fired (what) VALUES (NEW.id); IF NEW.id < 50 THEN INSERT INTO invoices SELECT NEW.id + 1, sum(amount) FROM lines WHERE id = NEW.id + 1; END IF; RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER bill AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bill()
+INSERT INTO orders VALUES (20)
+BEGIN
+INSERT INTO orders VALUES (4); INSERT INTO orders VALUES (3); INSERT INTO orders VALUES (2); INSERT INTO orders VALUES (1)
+INSERT INTO lines SELECT generate_series(2, 5), 1
+COMMIT
+error: INSERT INTO orders VALUES (50)
+TABLE invoices
+SELECT string_agg(what, ' ' ORDER BY id) FROM fired
 DROP SCHEMA calling_order CASCADE

@@ -65,6 +65,14 @@ SELECT * FROM buckets(4)
 CREATE FUNCTION pairs() RETURNS TABLE (key text) LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT key FROM t, jsonb_each_text(to_jsonb(t)); END $$
 error: SELECT * FROM pairs()
 
+-- A subquery in a branch that is not taken raises no error.
+CREATE FUNCTION find(x text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+  RETURN CASE WHEN x = 'none' THEN 0 WHEN x <> 'all' THEN CASE x::int WHEN 0 THEN -1 ELSE (SELECT k FROM t WHERE k = 8 / x::int) END ELSE (SELECT count(*) FROM t) END; END $$
+SELECT find('all'), find('none'), find('0'), find('2'), find(NULL)
+error: SELECT find('x')
+SELECT CASE WHEN $1::int <> 0 THEN (SELECT sum(k / $1) FROM t) ELSE (SELECT max(k) FROM t WHERE k < $1 + 5) END with 0
+SELECT CASE WHEN $1::int <> 0 THEN (SELECT sum(k / $1) FROM t) ELSE (SELECT max(k) FROM t WHERE k < $1 + 5) END with 2
+
 -- Triggers keep the order of their rows if only some partitions have them.
 CREATE TABLE p (k int, odd int, n int) PARTITION BY LIST (odd)
 CREATE TABLE evens PARTITION OF p FOR VALUES IN (0)
