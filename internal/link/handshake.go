@@ -20,6 +20,9 @@ import (
 	"github.com/sluicedb/sluice/internal/socket"
 )
 
+// ErrTooOld says that a peer runs a release which cannot work beside this one.
+var ErrTooOld = errors.New("the peer speaks link version")
+
 // Version is the newest format of what nodes send each other and store, and OldestVersion the oldest that this program
 // can still work with. A link has the lower Version of its two ends. internal/shardwire/testdata has samples of each.
 const (
@@ -177,7 +180,7 @@ func authenticate(conn net.Conn, key secret.Secret, listening bool, offer byte) 
 	case string(theirs[:len(magic)]) != magic:
 		return 0, errors.New("the peer is not a Sluice node")
 	case theirs[len(magic)] < OldestVersion:
-		return 0, fmt.Errorf("the peer speaks link version %d, and this node none before %d", theirs[len(magic)], OldestVersion)
+		return 0, fmt.Errorf("%w %d, and this node none before %d", ErrTooOld, theirs[len(magic)], OldestVersion)
 	}
 	proof, err := exchange(conn, key.Derive(fmt.Sprintf("link proof %v %v %v", listening, ours, theirs)), listening)
 	if err == nil && !hmac.Equal(proof, key.Derive(fmt.Sprintf("link proof %v %v %v", !listening, theirs, ours))) {

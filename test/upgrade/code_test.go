@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -50,4 +51,12 @@ func TestAnUpgradeMendsAShardThatMissedAKeysIndex(t *testing.T) {
 		s.Fails("23505", fmt.Sprintf("INSERT INTO users VALUES (%d, %d)", team, 20-team))
 	}
 	s.Run("DROP INDEX once")
+}
+
+func TestARollingRestartOfTheLastReleaseIsRefusedAtOnce(t *testing.T) {
+	c := begun(t, fourth)
+	if err := c.RestartInTurn(t.Context(), nil, func(string) {}); err == nil || !strings.Contains(err.Error(), "does not roll") {
+		t.Errorf("the restart gave %v", err)
+	}
+	c.Session(t, 0).Run("CREATE TABLE serves (n int)")
 }

@@ -70,7 +70,9 @@ type Node struct {
 	State   string `json:"state"`
 	Healthy bool   `json:"healthy"`
 	Problem string `json:"problem,omitempty"`
-	Oracle  bool   `json:"oracle,omitempty"`
+	// TooOld says that it runs a release which cannot work beside this one.
+	TooOld bool `json:"-"`
+	Oracle bool `json:"oracle,omitempty"`
 	// Member is nil unless Role is Shard.
 	*Member
 
@@ -176,7 +178,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		}
 	}
 	if err != nil {
-		n.State, n.Problem = Unreachable, err.Error()
+		n.State, n.Problem, n.TooOld = Unreachable, err.Error(), errors.Is(err, link.ErrTooOld)
 	}
 }
 

@@ -2,11 +2,17 @@ package local
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
 // RestartInTurn restarts the named nodes, or all, and tells restarted of each. It stops one only while the whole cluster is healthy.
 func (c *Cluster) RestartInTurn(ctx context.Context, names []string, restarted func(name string)) error {
+	if slices.ContainsFunc(c.Status(ctx).Nodes, func(n health.Node) bool { return n.TooOld }) {
+		return errors.New("the cluster runs a release from which an upgrade does not roll: run sluice down, and then sluice up")
+	}
 	nodes, err := c.named(names)
 	if err == nil {
 		err = c.AwaitHealthy(ctx)
