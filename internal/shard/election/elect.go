@@ -39,10 +39,10 @@ type vote struct {
 
 // quorum returns the members whose state is ok, if they are enough to elect:
 // two trusted ones, or all. Either way one of them holds each acknowledged commit.
-// A damaged member counts as the one lost disk, if neither other has lost its data.
+// A damaged member counts as the one lost disk, if neither other is known to have lost any of its data.
 func (m *Member) quorum(ok func(State) bool) []vote {
 	var votes []vote
-	trusted, damaged, empty := 0, 0, 0
+	trusted, damaged, lacking := 0, 0, 0
 	for i := range m.size {
 		s := m.peers[i].State
 		if i == m.id.Index {
@@ -55,14 +55,14 @@ func (m *Member) quorum(ok func(State) bool) []vote {
 			if s.Trusted {
 				trusted++
 			}
-			if s.Reported && s.Position.Empty() && !s.Cleared && m.lastServed > 0 {
-				empty++
+			if s.Outdated || s.Reported && s.Position.Empty() && !s.Cleared && m.lastServed > 0 {
+				lacking++
 			}
 		} else if s.Damaged {
 			damaged++
 		}
 	}
-	if len(votes) == 2 && damaged == 1 && empty == 0 {
+	if len(votes) == 2 && damaged == 1 && lacking == 0 {
 		return votes
 	}
 	if trusted < 2 && len(votes) < m.size {

@@ -104,7 +104,7 @@ func (m *Member) state() State {
 	s := State{
 		Roster: m.roster, Term: m.term, Role: m.role, Winner: m.winner, Successor: m.successor,
 		Trusted: m.floor.Trusted(), Suspects: m.suspects(), Unable: m.unable || m.leaving, Full: m.full,
-		Unfit: m.now < m.unfitUntil, Unread: m.unread,
+		Unfit: m.now < m.unfitUntil, Unread: m.unread, Outdated: m.floor.Record().Outdated && !m.cleared,
 	}
 	if m.role == Leader {
 		s.Serving = m.serving

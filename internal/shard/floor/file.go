@@ -32,6 +32,12 @@ const (
 	sealAt = 5 * 8
 )
 
+// The second number of a slot is one of these, or zero.
+const (
+	trusted = 1 + iota
+	outdated
+)
+
 // File keeps a Record in mapped memory, so that saving takes no system call and cannot fail.
 type File struct {
 	page []byte
@@ -136,18 +142,20 @@ func (f *File) load() (r Record) {
 	if word(sealAt/8) != f.seal(number) {
 		return Record{}
 	}
-	return Record{Incarnation: word(0), Trusted: word(1) == 1, At: wal.Position{System: word(2), Timeline: word(3), LSN: wal.LSN(word(4))}}
+	return Record{Incarnation: word(0), Trusted: word(1) == trusted, Outdated: word(1) == outdated, At: wal.Position{System: word(2), Timeline: word(3), LSN: wal.LSN(word(4))}}
 }
 
 // Save takes one caller at a time.
 func (f *File) Save(r Record) {
-	var trusted uint64
+	var standing uint64
 	if r.Trusted {
-		trusted = 1
+		standing = trusted
+	} else if r.Outdated {
+		standing = outdated
 	}
 	number := f.current().Load() + 1
 	slot := f.slot(number)
-	for i, word := range [...]uint64{r.Incarnation, trusted, r.At.System, r.At.Timeline, uint64(r.At.LSN)} {
+	for i, word := range [...]uint64{r.Incarnation, standing, r.At.System, r.At.Timeline, uint64(r.At.LSN)} {
 		binary.LittleEndian.PutUint64(slot[8*i:], word)
 	}
 	binary.LittleEndian.PutUint64(slot[sealAt:], f.seal(number))

@@ -23,7 +23,9 @@ type Record struct {
 	Incarnation uint64
 	// Trusted means that any disk which reaches At holds all that the member has ever acknowledged.
 	Trusted bool
-	At      wal.Position
+	// Outdated means that the disk was found below the floor, and the member has not caught up since.
+	Outdated bool
+	At       wal.Position
 }
 
 // Floor belongs to one run of one member. The zero Floor is untrusted and saves nothing. It is safe for concurrent use.
@@ -40,8 +42,9 @@ type Floor struct {
 // before that has any effect. It must neither block nor fail.
 func (f *Floor) Begin(incarnation uint64, found Record, save func(Record)) {
 	f.change(func(r *Record) {
-		*r = Record{Incarnation: incarnation}
-		if f.inherited = found.Trusted && found.Incarnation+1 == incarnation; f.inherited {
+		isNext := found.Incarnation+1 == incarnation
+		*r = Record{Incarnation: incarnation, Outdated: found.Outdated && isNext}
+		if f.inherited = found.Trusted && isNext; f.inherited {
 			r.Trusted, r.At = true, found.At
 		}
 		f.save = save
@@ -74,7 +77,9 @@ func (f *Floor) Record() Record {
 // Fenced takes the end of all the log that the disk holds. No Gate may be open.
 func (f *Floor) Fenced(at wal.Position) {
 	f.change(func(r *Record) {
-		r.Trusted = r.Trusted && !at.Empty() && at.System == r.At.System && at.Compare(r.At) >= 0
+		if r.Trusted && (at.Empty() || at.System != r.At.System || at.Compare(r.At) < 0) {
+			r.Trusted, r.Outdated = false, true
+		}
 		r.At, f.inherited = at, false
 	})
 }
@@ -87,7 +92,7 @@ func (f *Floor) Torn(end wal.LSN) {
 // Trust takes a position that the disk has reached, and that lies beyond all that earlier incarnations acknowledged.
 func (f *Floor) Trust(at wal.Position) {
 	f.change(func(r *Record) {
-		r.Trusted, f.inherited = true, false
+		r.Trusted, r.Outdated, f.inherited = true, false, false
 		r.raise(at)
 	})
 }

@@ -57,25 +57,33 @@ var (
 	hardship = regexp.MustCompile(`No space left|quota exceeded|memory|Too many open|Read-only|insufficient parameter|postmaster exit`)
 )
 
+// lacksResources goes by the code, since the text of a short write names no cause.
+func (e entry) lacksResources() bool { return strings.HasPrefix(e.code, "53") }
+
 // showsDamage reports whether an entry that was raised at location is of a fault in this member's files alone.
 func (e entry) showsDamage(location string) bool {
+	_, place, _ := strings.Cut(location, ", ")
+	file, _, _ := strings.Cut(place, ":")
 	switch {
-	case lostDatabase.MatchString(e.text):
+	case lostDatabase.MatchString(e.text), isBadMap(file, e.text):
 		return true
 	case !slices.Contains(fileCodes, e.code) || strings.HasPrefix(e.text, "LOG:") || strings.Contains(e.text, "Read-only"):
 		return false
 	case e.source == "postmaster" || e.source == "startup" || e.source == "checkpointer":
 		return !elsewhere.MatchString(location) && !strings.HasPrefix(e.text, "WARNING:")
 	}
-	_, place, _ := strings.Cut(location, ", ")
-	file, _, _ := strings.Cut(place, ":")
 	return IsDamage(e.code, file, e.text)
+}
+
+// isBadMap recognises a pg_filenode.map that fails its checks, for which PostgreSQL has no code.
+func isBadMap(source, message string) bool {
+	return source == "relmapper.c" && strings.Contains(message, `relation mapping file "`)
 }
 
 // IsDamage reports whether a backend's error, raised in the given source file, is of a fault in the data's files.
 func IsDamage(code, source, message string) bool {
 	const insufficientPrivilege = "42501" // also a role's lack of rights
-	return slices.Contains(fileCodes, code) && slices.Contains(storageSources, source) && !beyondEnd.MatchString(message) &&
+	return isBadMap(source, message) || slices.Contains(fileCodes, code) && slices.Contains(storageSources, source) && !beyondEnd.MatchString(message) &&
 		(code != insufficientPrivilege || strings.HasSuffix(message, "Permission denied"))
 }
 

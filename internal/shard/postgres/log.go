@@ -58,6 +58,8 @@ type progress struct {
 	trouble error
 	// fatal is the first error that a process vital to the server died of.
 	fatal string
+	// starved says that this error's SQLSTATE is of a lack of room or memory.
+	starved bool
 	// damage is the first sign of a fault in the files.
 	damage string
 }
@@ -155,6 +157,9 @@ func (r *logReader) read(line string, relay *relay) {
 		r.progress.waits, r.progress.trouble = 0, nil
 	} else {
 		r.progress.note(pid, source, text)
+	}
+	if r.progress.fatal != before.fatal {
+		r.progress.starved = r.last.text == text && r.last.lacksResources()
 	}
 	if r.progress != before {
 		close(r.changed)
@@ -257,7 +262,7 @@ func (r *logReader) exitReason() error {
 	case <-time.After(logPatience): // a backend may still hold the log open
 	}
 	p, _ := r.current()
-	if failedRecovery.MatchString(p.fatal) && !hardship.MatchString(p.fatal) || p.fatal != "" && p.damage != "" {
+	if failedRecovery.MatchString(p.fatal) && !p.starved && !hardship.MatchString(p.fatal) || p.fatal != "" && p.damage != "" {
 		return fmt.Errorf("%w: %s", ErrDamaged, p.fatal)
 	}
 	return fmt.Errorf("PostgreSQL exited: %s", cmp.Or(p.fatal, "it was stopped or killed"))
