@@ -101,6 +101,8 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodReplay, n.answerReplay)
 	link.HandleCall(mux, methodTrouble, n.answerTrouble)
 	link.HandleCall(mux, methodLag, n.answerLag)
+	link.HandleCall(mux, methodRoom, n.answerRoom)
+	link.HandleCall(mux, methodSize, n.answerSize)
 	link.HandleCall(mux, methodTail, n.answerTail)
 	link.HandleCall(mux, methodInstall, n.answerInstall)
 	n.registerArchiving(mux)

@@ -64,6 +64,7 @@ type node struct {
 	installs atomic.Bool
 	fitness
 	upkeep    upkeep
+	renewal   renewal
 	parenting parenting
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
@@ -227,6 +228,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	defer fail(nil)
 	observer.Go(func() { fail(n.observe(observing)) })
 	go n.keepUp(ctx)
+	go n.fitLimits(ctx)
 	go n.checkUp(ctx)
 	if n.size > 1 {
 		go n.watchPace(ctx)

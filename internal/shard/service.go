@@ -19,6 +19,8 @@ type service interface {
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
 	Hush() (resume func())
+	StopSorts(pids []int) bool
+	StopWriters(pids []int)
 	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client
 	Spares() *warmup.Spares

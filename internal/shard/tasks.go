@@ -19,6 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -85,6 +86,7 @@ func (e *env) Start(task election.Task) {
 			slog.Info(task.Kind.String()+" ended", "term", task.Term, "position", cmp.Or(at, task.Position).String(), "took", time.Since(began))
 		}
 		finished := election.Finished{Position: at, Failed: err != nil, Stale: postgres.NeedsCopy(err)}
+		finished.Renew = ctx.Err() == nil && n.wantsCopy(ctx, task, err)
 		if task.Kind == election.Fence {
 			finished.Cleared, finished.Unread = n.postgres.Cleared(), n.postgres.Unread()
 		}
@@ -255,7 +257,8 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 		return nil
 	})
 	group.Go(awaitBarrier)
-	group.Go(func() error { n.fitTempLimit(ctx); return nil })
+	var level atomic.Int32
+	go n.keepRoom(ctx, &level) // outside the group, since a disk may hang
 	ready := func() {
 		group.Go(func() error {
 			if err := finishCheck(); err != nil {
@@ -279,17 +282,8 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
 		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Rounds: n.startRounds(ctx, task.Term), AwaitBarrier: awaitBarrier, Ready: ready,
 		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead, KeepsCatalog: !n.installs.Load(),
+		Room: func() room.Level { return room.Level(level.Load()) },
 	})
-}
-
-// fitTempLimit keeps the limit on temporary files in step with the disk's free space, until ctx ends.
-func (n *node) fitTempLimit(ctx context.Context) {
-	const interval = 5 * time.Second
-	for rest(ctx, interval) {
-		if err := n.postgres.FitTempLimit(); err != nil && ctx.Err() == nil {
-			slog.Warn("cannot renew the limit on temporary files", "error", err)
-		}
-	}
 }
 
 // prepareForRejoins spares members a whole new copy where it can.

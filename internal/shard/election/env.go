@@ -95,6 +95,8 @@ type (
 		Failed   bool
 		// Stale means that the data is damaged or too far behind, and only a new copy helps.
 		Stale bool
+		// Renew asks for a new copy too, but the data may be sound and so does not count as lost.
+		Renew bool
 		// Cleared means that the member has acknowledged nothing since a Rejoin that was Covered.
 		Cleared bool
 		// Unread means that the member must read its files before it leads or follows.

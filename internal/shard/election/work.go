@@ -143,7 +143,7 @@ func (f Finished) apply(m *Member) {
 	if !f.Failed || m.cancelled {
 		return
 	}
-	m.stale = m.stale || f.Stale
+	m.stale = m.stale || f.Stale || f.Renew
 	m.retryAt = m.now + backoff(m.failures)
 	m.failures++
 }

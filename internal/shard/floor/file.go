@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -20,7 +21,7 @@ import (
 // Memory is where Linux keeps files that last until the machine stops.
 const Memory = "/dev/shm"
 
-// A file is one page: the number of the slot that counts, two slots, and the path of the member's directory.
+// A file is one page: the number of the slot that counts, two slots, and the path of the member's directory with its mountView.
 // A save fills the other slot and then changes the number, so a process may die at any instruction.
 const (
 	filePrefix = "sluice-floor-"
@@ -74,8 +75,9 @@ func OpenFile(memory, name, dir string) (*File, Record, error) {
 	if err != nil {
 		return nil, Record{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if clear(page[dirAt:]); len(dir) < fileSize-dirAt {
-		copy(page[dirAt:], dir)
+	owner := dir + "\x00" + mountView()
+	if clear(page[dirAt:]); len(owner) < fileSize-dirAt {
+		copy(page[dirAt:], owner)
 	}
 	f := &File{page: page, seed: crc32.ChecksumIEEE(append(boot, name...))}
 	return f, f.load(), nil
@@ -114,6 +116,17 @@ func Sweep(memory string) {
 	}
 }
 
+// mountView names what this process sees of the file systems, or is empty. The kernel
+// gives an ended namespace's number to the next, so its mounts count too.
+func mountView() string {
+	namespace, err := os.Readlink("/proc/self/ns/mnt")
+	mounts, err2 := os.ReadFile("/proc/self/mountinfo")
+	if err != nil || err2 != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %08x", namespace, crc32.ChecksumIEEE(mounts))
+}
+
 func isOrphan(path string) bool {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
@@ -124,7 +137,12 @@ func isOrphan(path string) bool {
 	if _, err := file.ReadAt(dir, dirAt); err != nil || dir[0] == 0 {
 		return false
 	}
-	_, err = os.Lstat(unix.ByteSliceToString(dir))
+	// Containers may share the memory and nothing else, so a directory that cannot be seen may well be there.
+	path, view, _ := strings.Cut(strings.TrimRight(string(dir), "\x00"), "\x00")
+	if view == "" || view != mountView() {
+		return false
+	}
+	_, err = os.Lstat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }
 

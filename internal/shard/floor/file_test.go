@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -114,4 +115,15 @@ func TestSweepRemovesOnlyWhatNoMemberNeeds(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestSweepSparesTheFloorOfAnotherContainer(t *testing.T) {
+	m := newMachine(t)
+	m.run("neighbour", filepath.Join(m.memory, "unseen"), later)
+	page, err := os.ReadFile(m.path("neighbour"))
+	m.check(err)
+	m.check(os.WriteFile(m.path("neighbour"), bytes.Replace(page, []byte("mnt:[4"), []byte("mnt:[5"), 1), 0o600))
+	Sweep(m.memory)
+	_, err = os.Stat(m.path("neighbour"))
+	m.check(err)
 }

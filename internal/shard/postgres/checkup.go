@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,9 @@ func (s *soundness) checkUp(ctx context.Context) (missing string, err error) {
 		return "", errNotRunning
 	}
 	part := s.lostPart()
+	if log := s.log.Load(); log != nil && errors.Is(s.checkHistory(log.term), ErrDamaged) {
+		part = strings.TrimPrefix(historyFile(log.term), dataDir+"/")
+	}
 	missing, err = p.check(ctx)
 	if missing != "" && s.watchesFiles() && s.hasOwnWAL() { // it went while nothing watched
 		return missing, s.condemn("it lacks " + missing)

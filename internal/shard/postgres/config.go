@@ -135,7 +135,7 @@ func conninfo(addr, application string) string {
 
 // streaming returns the settings of a standby of upstream.
 func (s *Server) streaming(upstream Upstream, application string) map[string]string {
-	settings := map[string]string{
+	return map[string]string{
 		// A stream costs little to begin again, and after a cut TCP would wait long before it tried the old one.
 		"primary_conninfo":  conninfo(upstream.Addr, application) + " keepalives_idle=1 keepalives_interval=1 tcp_user_timeout=3000",
 		"primary_slot_name": upstream.Slot.String(),
@@ -144,13 +144,6 @@ func (s *Server) streaming(upstream Upstream, application string) map[string]str
 		// A new primary must first finish its restartpoint, so one should seldom be under way.
 		"checkpoint_completion_target": "0.2",
 	}
-	// A restartpoint can begin only when its checkpoint has ended, by which time the primary's limit is used up. Without
-	// more spare segments the receiver would then make new ones, whose flushes take twice as long. See journal/background-work.md.
-	if s.settings["max_wal_size"] == "" && s.settings["min_wal_size"] == "" {
-		size := fmt.Sprint(s.maxWALMB()*5/4, "MB")
-		settings["max_wal_size"], settings["min_wal_size"] = size, size
-	}
-	return settings
 }
 
 // configure writes the configuration file. PostgreSQL reads it at its next start or reload.
@@ -159,6 +152,14 @@ func (s *Server) configure(layers ...map[string]string) error {
 	for _, layer := range layers {
 		maps.Copy(all, layer)
 	}
+	s.configuring.Lock()
+	defer s.configuring.Unlock()
+	return s.writeConfig(all)
+}
+
+// writeConfig needs s.configuring.
+func (s *Server) writeConfig(all map[string]string) error {
+	limits := s.fitToRoom(all)
 	var text strings.Builder
 	text.WriteString("# Written by Sluice, which overwrites any change.\n")
 	quote := strings.NewReplacer(`'`, `''`, `\`, `\\`)
@@ -168,33 +169,21 @@ func (s *Server) configure(layers ...map[string]string) error {
 	if err := s.write(configFile, text.String(), false); err != nil {
 		return err
 	}
-	s.configured = all
+	s.configured, s.limitsMB = all, limits
 	return nil
 }
 
 func (s *storage) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
 
 func (s *Server) base() map[string]string {
-	maxWAL := s.maxWALMB()
 	all := maps.Clone(tuned)
 	all["shared_buffers"] = cmp.Or(s.SharedBuffers, defaultSharedBuffers)
-	all["max_wal_size"] = fmt.Sprint(maxWAL, "MB")
-	// Making a segment holds up all commits for milliseconds, and then again on the standby, so those that were made are kept.
-	all["min_wal_size"] = all["max_wal_size"]
 	all["max_connections"] = strconv.Itoa(s.MaxConnections)
 	all["max_prepared_transactions"] = strconv.Itoa(maxPrepared)
 	all["port"], all["listen_addresses"] = s.port, ""
 	if s.Install.Version >= 18 {
 		all["io_method"] = "sync" // three processes fewer, and point reads gain nothing from them
 	}
-	if s.Replicated || s.Archived {
-		all["wal_keep_size"] = fmt.Sprint(maxWAL/4, "MB")
-	}
-	// The term's Stream lets go of what is kept for a member that is away. A standby, an archive
-	// or a tracker that is only slower than a bulk write may fall behind by half the disk's room.
-	free, _ := s.FreeBytes()
-	all["max_slot_wal_keep_size"] = fmt.Sprint(maxWAL+int(free>>30)<<10/2, "MB")
-	all[tempLimitSetting] = fmt.Sprint(defaultTempLimitMB(free), "MB")
 	if s.Replicated {
 		all["wal_log_hints"] = "on" // for pg_rewind
 	}

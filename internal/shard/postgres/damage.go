@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/sluicedb/sluice/internal/shard/damage"
 )
 
 // soundness looks for damage to the files, mends what it can, and condemns them for the rest.
@@ -59,6 +61,22 @@ var (
 
 // lacksResources goes by the code, since the text of a short write names no cause.
 func (e entry) lacksResources() bool { return strings.HasPrefix(e.code, "53") }
+
+// starvation is an exit for a cause that lies in the machine or the settings.
+type starvation struct{ error }
+
+// IsHardship reports whether a failure has such a cause, which a new copy would not remove.
+func IsHardship(err error) bool {
+	_, starved := errors.AsType[starvation](err)
+	return starved || errors.Is(err, errPaused) || damage.IsHardship(err) || hardship.MatchString(err.Error())
+}
+
+// noteStarved takes a detail of the last entry that names such a cause. Not all of them have a code.
+func (r *logReader) noteStarved() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.progress.starved = r.progress.starved || r.progress.fatal == r.last.source+": "+r.last.text
+}
 
 // showsDamage reports whether an entry that was raised at location is of a fault in this member's files alone.
 func (e entry) showsDamage(location string) bool {

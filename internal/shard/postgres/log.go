@@ -58,7 +58,7 @@ type progress struct {
 	trouble error
 	// fatal is the first error that a process vital to the server died of.
 	fatal string
-	// starved says that this error's SQLSTATE is of a lack of room or memory.
+	// starved says that this error's SQLSTATE or detail is of a lack of room or memory.
 	starved bool
 	// damage is the first sign of a fault in the files.
 	damage string
@@ -138,6 +138,9 @@ func (r *logReader) read(line string, relay *relay) {
 	switch label, rest, _ := strings.Cut(text, ":  "); {
 	case strings.HasPrefix(text, "DETAIL:  The database subdirectory") && r.last.pid == pid && strings.HasPrefix(r.last.text, "FATAL:"):
 		r.noteDamage(rest)
+		return
+	case label == "DETAIL" && r.last.pid == pid && hardship.MatchString(rest):
+		r.noteStarved()
 		return
 	case strings.HasPrefix(line, "\t"), slices.Contains(particulars, label):
 		return
@@ -262,8 +265,12 @@ func (r *logReader) exitReason() error {
 	case <-time.After(logPatience): // a backend may still hold the log open
 	}
 	p, _ := r.current()
-	if failedRecovery.MatchString(p.fatal) && !p.starved && !hardship.MatchString(p.fatal) || p.fatal != "" && p.damage != "" {
+	starved := p.starved || hardship.MatchString(p.fatal)
+	if failedRecovery.MatchString(p.fatal) && !starved || p.fatal != "" && p.damage != "" {
 		return fmt.Errorf("%w: %s", ErrDamaged, p.fatal)
+	}
+	if starved {
+		return starvation{fmt.Errorf("PostgreSQL exited: %s", p.fatal)}
 	}
 	return fmt.Errorf("PostgreSQL exited: %s", cmp.Or(p.fatal, "it was stopped or killed"))
 }

@@ -32,6 +32,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/room"
 )
 
 // Entries of the server's directory.
@@ -102,10 +103,13 @@ type Options struct {
 type Server struct {
 	// It is built in layers, each of which embeds the one before and cannot reach the next: storage, supervisor and soundness.
 	soundness
-	settings map[string]string
-	// configured is all that the configuration file holds.
+	settings  map[string]string
+	closePort func()
+
+	configuring sync.Mutex
+	// configured is all that the configuration file holds, and limitsMB the part that follows the disk's room.
 	configured map[string]string
-	closePort  func()
+	limitsMB   map[string]int
 
 	proving sync.Mutex
 	proven  proven
@@ -231,9 +235,15 @@ func (s *storage) Full() bool {
 
 // FreeBytes returns the room on the disk.
 func (s *storage) FreeBytes() (uint64, error) {
+	disk, err := s.Disk()
+	return disk.Free, err
+}
+
+// Disk measures the disk.
+func (s *storage) Disk() (room.Disk, error) {
 	var disk unix.Statfs_t
 	err := s.data().WithDescriptor(func(fd int) error { return unix.Fstatfs(fd, &disk) })
-	return disk.Bavail * uint64(disk.Bsize), err
+	return room.Disk{Size: disk.Blocks * uint64(disk.Bsize), Free: disk.Bavail * uint64(disk.Bsize)}, err
 }
 
 // Removed reports whether the server's directory has been deleted or emptied.

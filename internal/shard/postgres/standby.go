@@ -71,6 +71,9 @@ func (s *Server) fence(ctx context.Context) (wal.Position, error) {
 	if err != nil {
 		return at, err
 	}
+	if err := s.checkHistory(at.Timeline); err != nil {
+		return at, err
+	}
 	if err := s.checkReplay(ctx); err != nil {
 		return at, err
 	}

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -64,6 +65,15 @@ func (s *storage) readHistory(system, timeline uint64) (wal.History, error) {
 		history.Forks, err = wal.ParseForks(string(file))
 	}
 	return history, err
+}
+
+// checkHistory looks at the file of a timeline that the data has reached. No member can follow or copy one that lacks it.
+func (s *storage) checkHistory(timeline uint64) error {
+	history, err := s.readHistory(0, timeline)
+	if damage.IsHardship(err) || err == nil && (timeline == 1 || len(history.Forks) > 0) {
+		return err
+	}
+	return fmt.Errorf("%w: it has lost the history of timeline %d", ErrDamaged, timeline)
 }
 
 // fillHistory gives every timeline below end a history file. PostgreSQL takes

@@ -42,6 +42,12 @@ const listWriters = `SELECT pg_current_wal_insert_lsn(), string_agg(pid || ':' |
 	SELECT pid, backend_xid::text FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL
 	UNION ALL SELECT pid, 'vacuum' FROM pg_stat_get_progress_info('VACUUM')) writers (pid, xid)`
 
+func parseWriter(field string) writer {
+	pid, xid, _ := strings.Cut(field, ":")
+	number, _ := strconv.Atoi(pid)
+	return writer{number, xid}
+}
+
 // FindWriters implements replicate.Primary.
 func (l *termLog) FindWriters(ctx context.Context) (end wal.LSN, did replicate.Writers, err error) {
 	row, err := l.looker.query(ctx, l.term, listWriters)
@@ -50,9 +56,7 @@ func (l *termLog) FindWriters(ctx context.Context) (end wal.LSN, did replicate.W
 	}
 	before, found := l.lastWriters(), writers{}
 	for field := range strings.FieldsSeq(row[1]) {
-		pid, xid, _ := strings.Cut(field, ":")
-		w := writer{xid: xid}
-		w.pid, _ = strconv.Atoi(pid)
+		w := parseWriter(field)
 		now, err := processorTime(w.pid)
 		used, known := before[w]
 		switch isBulk := now >= used.first+bulkTime; {

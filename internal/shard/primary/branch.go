@@ -29,6 +29,7 @@ type branch struct {
 	closed     bool
 	resolved   bool
 	evicted    bool // by a seal
+	frees      bool // it has run a statement that frees room, while that was short
 	credit     int
 	input      [][]byte // CopyData not yet written
 	job        job
@@ -65,6 +66,8 @@ type job struct {
 	helpers            []int
 	pid                int
 	interrupted, bound bool
+	// crowdedOut says that the node has cancelled its statement to keep a disk from filling.
+	crowdedOut bool
 	// isStep says that PL/pgSQL runs its statement.
 	isStep bool
 	// awaitsVerdict is set from Produced until Pass or Drop.

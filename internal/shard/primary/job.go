@@ -41,6 +41,7 @@ func (t *term) profileOf(r *shardwire.Request) *pool.Profile {
 func (b *branch) start() {
 	t := b.t
 	b.job = job{serial: b.job.serial + 1}
+	b.noteFreeing()
 	if b.Job.Statements != nil || b.Job.Begin == core.BeginNative {
 		b.profile = t.profileOf(b.Request)
 	}

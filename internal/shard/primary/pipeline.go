@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +60,8 @@ type pipeline struct {
 	// head, if set, ends with a COPY that reads CopyData, after which comes the rest.
 	head []byte
 	few  [12]step
+	// refused is one more than the position of the first statement that has been replaced for lack of room.
+	refused int
 }
 
 func (p *pipeline) skip(n int) {
@@ -237,6 +240,9 @@ func (p *pipeline) queueStatement(position int, s *shardwire.Statement) *core.Fa
 
 func (p *pipeline) queueExecution(position int, s *shardwire.Statement) *core.Failure {
 	r, job, backend := p.Request, &p.Job, p.backend
+	if p.lacksRoom(s) {
+		s, p.refused = &refusal, cmp.Or(p.refused, position+1)
+	}
 	types, bind, schema := s.ParamTypes, s.Bind, r.Schema
 	if s.Options&shardwire.Once != 0 || job.ChangesSchema {
 		schema = 0

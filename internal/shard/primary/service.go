@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -79,6 +80,8 @@ type Term struct {
 	ShowsCut func(ctx context.Context, source, message string) bool
 	// FirstDead returns the backend whose death has crashed PostgreSQL, or 0. It waits for one until the context ends.
 	FirstDead func(context.Context) int
+	// Room, if set, returns the level of the shard's disks. It must be cheap.
+	Room func() room.Level
 	// KeepsCatalog leaves the shard with the catalog of the last release, which other nodes may still run.
 	KeepsCatalog bool
 	// Ready is called once requests are being served.

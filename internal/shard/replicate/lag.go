@@ -84,3 +84,13 @@ func oldestNeeded(expected [members]bool, needs [members]wal.LSN) wal.LSN {
 	}
 	return oldest
 }
+
+// Unreplayed returns how much of the log a member has yet to replay, or zero if that is not known.
+func (s *Stream) Unreplayed(member int) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if replayed := s.schedule.standbys[member].Replayed; replayed > 0 && replayed < s.schedule.flushed {
+		return uint64(s.schedule.flushed - replayed)
+	}
+	return 0
+}

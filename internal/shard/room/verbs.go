@@ -1,0 +1,37 @@
+package room
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// Adds reports whether a statement's purpose is to store more.
+func Adds(sql string) bool {
+	return beginsWith(sql, "insert", "update", "merge", "create", "refresh") || beginsWith(sql, "with") && hasWord(sql, "insert", "merge")
+}
+
+// Calls reports whether a statement stores only what its functions do.
+func Calls(sql string) bool { return beginsWith(sql, "select", "call", "do") }
+
+// Frees reports whether a statement gives room back.
+func Frees(sql string) bool {
+	if beginsWith(sql, "with") {
+		return hasWord(sql, "delete") && !Adds(sql)
+	}
+	return beginsWith(sql, "delete", "truncate", "drop") || beginsWith(sql, "vacuum") && !hasWord(sql, "full")
+}
+
+func beginsWith(sql string, words ...string) bool {
+	first := sqltext.Scan(sql, 0)
+	return slices.ContainsFunc(words, func(word string) bool { return first.Is(sql, word) })
+}
+
+func hasWord(sql string, words ...string) bool {
+	for t := sqltext.Scan(sql, 0); t.Kind != sqltext.End; t = sqltext.Scan(sql, t.End) {
+		if slices.ContainsFunc(words, func(word string) bool { return t.Is(sql, word) }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,171 @@
+package failover
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// smallDisks is a shard whose members each have a disk of their own.
+type smallDisks struct {
+	*testcluster.Cluster
+	testcluster.Session
+	members []string
+}
+
+func startOnSmallDisks(t *testing.T, sizeMB int, flags ...string) smallDisks {
+	if !*mount {
+		t.Skip("needs -mount")
+	}
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1, ShardFlags: flags})
+	members := []string{"shard-0-a", "shard-0-b", "shard-0-c"}
+	testcluster.Check(t, c.Kill(members...))
+	for _, name := range members {
+		const move = `mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size="$1"m tmpfs "$0" && cp -a "$0.old/." "$0"`
+		t.Cleanup(func() { _, _ = c.Kill(name), syscall.Unmount(c.NodeDir(name), syscall.MNT_DETACH) })
+		testcluster.Check(t, exec.CommandContext(t.Context(), "sh", "-c", move, c.NodeDir(name), fmt.Sprint(sizeMB)).Run())
+	}
+	c.Heal(t)
+	d := smallDisks{c, c.Session(t, 0), members}
+	d.RunEach("SET sluice.retry_timeout = '60s'", "CREATE TABLE orders (id int)")
+	return d
+}
+
+// leave changes a disk's size, so that it has so much free.
+func (d smallDisks) leave(member string, freeMB uint64) {
+	var disk syscall.Statfs_t
+	testcluster.Check(d.T, syscall.Statfs(d.NodeDir(member), &disk))
+	size := (disk.Blocks-disk.Bfree)*uint64(disk.Bsize) + freeMB<<20
+	testcluster.Check(d.T, syscall.Mount("", d.NodeDir(member), "", syscall.MS_REMOUNT, fmt.Sprint("size=", size)))
+}
+
+func (d smallDisks) awaitCommit() {
+	testcluster.Eventually(d.T, "a commit", func() bool {
+		_, err := d.Try("INSERT INTO orders VALUES (1)")
+		return err == nil
+	})
+}
+
+const wideRows = "SELECT repeat(md5(g::text), 58) FROM generate_series(1, %d) g"
+
+func TestOversizedStatementCostsOnlyItself(t *testing.T) {
+	for _, walMB := range []string{"32", "1024"} {
+		t.Run(walMB, func(t *testing.T) {
+			d := startOnSmallDisks(t, 400, "--max-wal-mb="+walMB)
+			d.Fails("53100", "CREATE TABLE report AS "+fmt.Sprintf(wideRows, 400000))
+			d.awaitCommit()
+			d.Heal(t)
+		})
+	}
+}
+
+func TestSortsTogetherLeaveTheReserve(t *testing.T) {
+	d := startOnSmallDisks(t, 400, "--max-wal-mb=32", "--pg-setting=temp_file_limit=-1")
+	d.RunEach("CREATE TABLE lines AS SELECT i AS id, repeat(md5(i::text), 30) AS label FROM generate_series(1, 2000) i", "BEGIN", "INSERT INTO orders VALUES (1)")
+	var sorts []func() (string, error)
+	for range 8 {
+		sorts = append(sorts, d.Cluster.Session(t, 0).Start("SELECT a.label, b.label FROM lines a, lines b ORDER BY a.id * b.id"))
+	}
+	for _, wait := range sorts {
+		_, err := wait()
+		if e := testcluster.WantError(t, err, "53100"); !strings.Contains(e.Message, "nearly full") {
+			t.Errorf("a sort has filled the disk: %v", err)
+		}
+	}
+	d.Run("COMMIT")
+}
+
+func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
+	d := startOnSmallDisks(t, 600, "--max-wal-mb=32")
+	d.RunEach("CREATE TABLE users (id int PRIMARY KEY, mail text UNIQUE)", "SELECT create_distributed_table('users', 'id')", "INSERT INTO users VALUES (1, 'a'), (2, 'b')",
+		"CREATE FUNCTION buy() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO orders VALUES (1); END'", "CREATE TABLE report AS "+fmt.Sprintf(wideRows, 60000))
+	for _, member := range d.members {
+		// The filler keeps the disk's size, and so its reserve.
+		testcluster.Check(t, exec.CommandContext(t.Context(), "fallocate", "-l", "250M", filepath.Join(d.NodeDir(member), "filler")).Run())
+	}
+	for _, member := range d.members {
+		d.leave(member, 40)
+	}
+	testcluster.Eventually(t, "a refusal", func() bool {
+		_, err := d.Try("INSERT INTO orders VALUES (1)")
+		return testcluster.SQLState(err) == "53100"
+	})
+	d.Fails("53100", "SELECT buy()")
+	d.Fails("53100", "CREATE INDEX ON report (repeat)")
+	_, err := d.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY orders FROM STDIN")
+	testcluster.WantError(t, err, "53100")
+	d.RunEach("BEGIN", "DELETE FROM users WHERE id = 1", "SAVEPOINT s")
+	d.Fails("53100", "UPDATE users SET mail = 'c'")
+	d.RunEach("ROLLBACK TO s", "COMMIT", "VACUUM users")
+	d.Want("1", "SELECT count(*) FROM users")
+	d.RunEach("TRUNCATE users", "DROP TABLE report")
+	d.awaitCommit()
+}
+
+func TestKeptWALFollowsTheFreeSpace(t *testing.T) {
+	d := startOnSmallDisks(t, 8000, "--max-wal-mb=32")
+	const isLarge = "SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size')) > 2 ^ 30"
+	d.Want("t", isLarge)
+	for _, member := range d.members {
+		d.leave(member, 500)
+	}
+	d.Await("f", isLarge)
+}
+
+func TestFullStandbyReturnsOnceTheDataFitsAgain(t *testing.T) {
+	d := startOnSmallDisks(t, 1000, "--max-wal-mb=32")
+	small := d.members[0]
+	if small == d.Primary(t, 0).Name {
+		small = d.members[1]
+	}
+	d.leave(small, 120)
+	d.Run("CREATE TABLE report AS "+wideRows, 80000)
+	testcluster.Eventually(t, "the standby to fail", func() bool {
+		log, err := os.ReadFile(d.LogFile(small))
+		return err == nil && strings.Contains(string(log), "fencing failed")
+	})
+	d.Run("DROP TABLE report")
+	d.Heal(t)
+}
+
+func TestMemberWithABadSmallFileCopiesAnew(t *testing.T) {
+	newest := func(pattern string) string {
+		files, _ := filepath.Glob(pattern) // the patterns are valid
+		return files[len(files)-1]
+	}
+	for name, c := range map[string]struct {
+		pattern string
+		spoil   func(string) error
+	}{
+		"lost history":   {"pg_wal/*.history", os.Remove},
+		"empty history":  {"pg_wal/*.history", func(path string) error { return os.Truncate(path, 0) }},
+		"shared map":     {"global/pg_filenode.map", flipByte},
+		"database's map": {"base/1????/pg_filenode.map", flipByte},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			since := s.log(s.primary)
+			s.must(c.spoil(newest(filepath.Join(dataOf(s.primary), c.pattern))))
+			s.restart(s.primary)
+			testcluster.Eventually(t, "the member to find its damage", func() bool { return strings.Contains(since(), "is damaged") })
+			cluster.Heal(t)
+			s.must(s.switchTo(s.primary))
+			s.check()
+		})
+	}
+}
+
+func flipByte(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[len(content)/2] ^= 1
+	return os.WriteFile(path, content, 0o600)
+}
