@@ -172,7 +172,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Name: topology.LinkName(n.Shard, n.Name),
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.sharedBuffers(layout), MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
-		Guarded: !n.Unguarded, CatchesUp: n.catchesUp, Hears: n.hears,
+		Guarded: !n.Unguarded, NeedsBounds: layout.Replicas > 1, CatchesUp: n.catchesUp, Hears: n.hears,
 	})
 	if err != nil {
 		return err

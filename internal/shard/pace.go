@@ -48,7 +48,7 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
-		if !own.MaybeSlow() || crowdsItself() || !n.bothStandbysFollow() {
+		if !own.MaybeSlow() || crowdsItself() || log.IsCrowded() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue
 		}
@@ -58,7 +58,7 @@ func (n *node) watchPace(ctx context.Context) {
 			to := (n.id.Index + 1 + (i+n.Shard)%2) % n.size
 			own, _ := slow.own.Best()
 			if theirs, ok := slow.standbys[to].Best(); ok && own.MuchSlowerThan(theirs) {
-				if n.staysSlow(ctx, own, theirs) {
+				if n.staysSlow(ctx, own, theirs) && !log.IsCrowded() {
 					n.makeWay(ctx, to, own, theirs)
 				}
 				slow = slowness{}

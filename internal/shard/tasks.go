@@ -222,6 +222,9 @@ func (n *node) endTerm(ctx context.Context) {
 	if planned && !n.othersCanElect() {
 		patience = handoverTime
 	}
+	if planned {
+		n.postgres.AbortMakers(handoverTime)
+	}
 	n.postgres.HandOver(patience, handoverTime)
 	crashpoint.Reach("handed-over")
 }
@@ -282,7 +285,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
 		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Rounds: n.startRounds(ctx, task.Term), AwaitBarrier: awaitBarrier, Ready: ready,
 		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead, KeepsCatalog: !n.installs.Load(),
-		Room: func() room.Level { return room.Level(level.Load()) },
+		DeadWorker: n.postgres.DeadWorker, Room: func() room.Level { return room.Level(level.Load()) },
 	})
 }
 

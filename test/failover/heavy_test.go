@@ -5,7 +5,9 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -65,6 +67,37 @@ func TestStatementThatCrashesTwoPrimariesIsGivenUp(t *testing.T) {
 			cluster.Heal(t)
 		})
 	}
+}
+
+// The worker is killed as it appears, long before the node asks PostgreSQL about the statement.
+func TestStatementWhoseWorkerDiesAtOnceIsGivenUp(t *testing.T) {
+	cluster.Heal(t)
+	s := cluster.Session(t, 0)
+	s.RunEach("CREATE TABLE quick AS SELECT 60 AS seconds", "SET sluice.retry_timeout = '1min'",
+		"SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0; SET parallel_leader_participation = off")
+	defer s.Run("DROP TABLE quick")
+	var term uint64
+	var guilty func() (string, error)
+	for range 2 {
+		var primary health.Node
+		if guilty == nil {
+			primary, guilty = cluster.Primary(t, 0), s.Start("SELECT pg_sleep(seconds) FROM quick")
+		} else {
+			testcluster.Eventually(t, "a new primary", func() bool { primary = cluster.Primary(t, 0); return primary.Term > term })
+		}
+		term = primary.Term
+		var workers []int
+		for deadline := time.Now().Add(time.Minute); len(workers) == 0 && time.Now().Before(deadline); {
+			workers = processes(primary, "parallel worker")
+		}
+		if len(workers) == 0 {
+			t.Fatal("no worker has started")
+		}
+		testcluster.Check(t, syscall.Kill(workers[0], syscall.SIGKILL))
+	}
+	_, err := guilty()
+	testcluster.WantError(t, err, "57P02")
+	cluster.Heal(t)
 }
 
 func TestTemporaryFilesLeaveRoomOnTheDisk(t *testing.T) {

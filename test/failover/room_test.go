@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -168,4 +169,26 @@ func flipByte(path string) error {
 	}
 	content[len(content)/2] ^= 1
 	return os.WriteFile(path, content, 0o600)
+}
+
+func TestSwitchLeavesNoFilesOfAnOpenTransaction(t *testing.T) {
+	s := newScene(t)
+	idle := cluster.Session(t, 0)
+	idle.RunEach("BEGIN", "CREATE TABLE unfinished AS SELECT generate_series(1, 10000)")
+	file := directly(t, s.primary).Run(`SELECT 'base/' || database || '/' || max(relation) FROM pg_locks
+		WHERE mode = 'AccessExclusiveLock' AND relation NOT IN (SELECT oid FROM pg_class) GROUP BY database`)
+	exists := func(n health.Node) bool {
+		info, err := os.Stat(filepath.Join(dataOf(n), file))
+		return err == nil && info.Size() > 0
+	}
+	testcluster.Eventually(t, "the table's file", func() bool { return exists(s.first) })
+	sleeping := idle.Start("SELECT pg_sleep(60) FROM unfinished LIMIT 1")
+	direct := directly(t, s.primary)
+	direct.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	s.must(s.switchTo(s.first))
+	_, err := sleeping()
+	testcluster.WantError(t, err, "40001")
+	cluster.Heal(t)
+	testcluster.Eventually(t, "the file to go", func() bool { return !exists(s.primary) && !exists(s.first) && !exists(s.second) })
+	s.check()
 }

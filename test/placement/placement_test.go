@@ -169,6 +169,11 @@ func TestOracleFarFromTheOthersMakesWay(t *testing.T) {
 
 // forward passes connections for addr on to the same port of host, and holds up what is sent there.
 func forward(t *testing.T, addr, host string, delay *atomic.Int64) {
+	forwardThrough(t, addr, host, delay, func(caller io.Writer) io.Writer { return caller })
+}
+
+// forwardThrough also takes the way by which the node's answers go.
+func forwardThrough(t *testing.T, addr, host string, delay *atomic.Int64, back func(caller io.Writer) io.Writer) {
 	listener, err := net.Listen("tcp", addr)
 	testcluster.Check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -183,7 +188,7 @@ func forward(t *testing.T, addr, host string, delay *atomic.Int64) {
 			defer node.Close()
 			_, _ = io.Copy(slowWriter{node, delay}, caller)
 		}()
-		_, _ = io.Copy(caller, node)
+		_, _ = io.Copy(back(caller), node)
 	}
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {

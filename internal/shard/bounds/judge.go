@@ -2,6 +2,7 @@ package bounds
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -53,7 +54,7 @@ func (s *Set) JudgeRead(f File, page int, content []byte, redo wal.LSN) *Loss {
 func (s *Set) judgeData(f File, page int, content Page) *Loss {
 	switch known := s.tables[relationOf(f)].bound(f.Block(page)); {
 	case known&grades == 0:
-		return nil
+		return s.judgeRemoved(f, page, content, math.MaxUint64)
 	case !content.IsReadable(f.Block(page), s.HasChecksums):
 		if s.Alone {
 			return nil
@@ -143,6 +144,9 @@ func (s *Set) JudgeStored(f File, page int, content []byte, redo wal.LSN) *Loss 
 		return nil
 	}
 	if f.kind == relationData && len(content) == PageSize {
+		if s.tables[relationOf(f)].bound(f.Block(page))&grades == 0 {
+			return s.judgeRemoved(f, page, content, redo)
+		}
 		return s.judgeReadable(f, page, content)
 	}
 	return s.JudgeRead(f, page, content, redo)

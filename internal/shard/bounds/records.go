@@ -127,6 +127,7 @@ func (s *Set) Note(r *wal.Record, replayed bool) {
 	s.recall(r)
 	s.Unfinished.note(r, s.Version)
 	s.noteRemovals(r)
+	s.noteShortening(r)
 	s.noteEntries(r, replayed)
 	for i := range r.Blocks {
 		b := &r.Blocks[i]
@@ -246,7 +247,7 @@ func (s *Set) noteRemovals(r *wal.Record) {
 	} else if r.Manager == wal.DatabaseManager { // which makes or removes files without naming them
 		database := new(wal.Words(r.Data)).Next()
 		for key := range s.tables {
-			if !key.kind.isLog() && key.database == database {
+			if key.kind == relationData && key.database == database {
 				s.drop(key, r.Start)
 			}
 		}

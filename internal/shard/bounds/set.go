@@ -156,6 +156,9 @@ func (s *Set) Gone(f File, redo wal.LSN) {
 	if t != nil && t.cut < redo {
 		s.truncate(t, 0)
 	}
+	if !f.IsLog() {
+		s.forgetShortening(f)
+	}
 }
 
 func (s *Set) cut(key File, kept int, at wal.LSN) {
@@ -166,6 +169,7 @@ func (s *Set) cut(key File, kept int, at wal.LSN) {
 
 func (s *Set) drop(key File, at wal.LSN) {
 	s.cut(key, 0, at)
+	s.forgetShortening(key)
 	s.tables[key].dropped = max(s.tables[key].dropped, at)
 }
 
@@ -173,14 +177,20 @@ func (s *Set) drop(key File, at wal.LSN) {
 func (s *Set) Files() []File {
 	files := make([]File, 0, len(s.tables))
 	for f := range s.tables {
-		files = append(files, f)
+		if f.kind != visibilityMap {
+			files = append(files, f)
+		}
 	}
 	return files
 }
 
 // Tidy frees the tables that have been empty since before a checkpoint.
 func (s *Set) Tidy(redo wal.LSN) {
-	maps.DeleteFunc(s.tables, func(_ File, t *table) bool { return t.reach == 0 && t.cut < redo })
+	// A relation that was shortened to nothing stays among the Files, so that its end is noticed.
+	maps.DeleteFunc(s.tables, func(f File, t *table) bool {
+		shortening := s.tables[shorteningOf(f)]
+		return t.reach == 0 && t.cut < redo && (f.IsLog() || shortening == nil || shortening.reach == 0)
+	})
 	s.began = max(s.began, redo) // since their cuts are forgotten
 }
 

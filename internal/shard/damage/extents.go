@@ -52,6 +52,8 @@ type measurement struct {
 	// Shrunk has the pages that were left in files which are still to be judged. They shrank after Since.
 	Shrunk map[string]uint64
 	Since  wal.LSN
+	// Bounded, in a saved one, is how far the saved bounds reached.
+	Bounded wal.LSN `json:",omitzero"`
 	// Changed has the files' change times, in a saved one.
 	Changed map[string]unix.StatxTimestamp `json:",omitempty"`
 	// Empty and Shortened, in a saved one, have the relations that Files lacks: those that held nothing, and those that have shrunk since.
@@ -72,6 +74,8 @@ type Extents struct {
 	// changed has each file's change time, which spares reading it again.
 	changed map[string]unix.StatxTimestamp
 	saved   measurement
+	// bounded is for the next saving.
+	bounded wal.LSN
 	// vanished says that a file with contents has gone since the last checkup, as PostgreSQL's seldom do.
 	vanished bool
 	closed   bool

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
@@ -194,6 +195,9 @@ func (t *Tracker) remove(names ...string) error {
 // resume takes on a saved set of bounds, if it is of this history and the WAL leads from it to the redo point. It needs the lock.
 func (t *Tracker) resume() error {
 	set, marks, err := t.load()
+	if t.hasLostBounds(marks, err) {
+		return fmt.Errorf("%w: it has lost %s, and cannot tell what else", ErrDamaged, JournalFile)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -219,6 +223,24 @@ func (t *Tracker) resume() error {
 		t.set, t.scanner, t.horizon = nil, nil, wal.Position{}
 	}
 	return err
+}
+
+// hasLostBounds takes the outcome of load. A journal gets its name only once it is whole, so no crash leaves one that is not.
+func (t *Tracker) hasLostBounds(marks bounds.Marks, err error) bool {
+	if !t.options.NeedsBounds || t.options.Copied || IsHardship(err) {
+		return false
+	}
+	if _, missing := t.data.Stat(JournalFile); err != nil && missing == nil {
+		return true
+	}
+	return marks.Noted.LSN < t.options.Bounded
+}
+
+// Saved returns a position that JournalFile reaches from now on, or zero.
+func (t *Tracker) Saved() wal.LSN {
+	t.journal.mu.Lock()
+	defer t.journal.mu.Unlock()
+	return min(t.journal.at, t.journal.redo)
 }
 
 // load prefers an earlier release's notes, since that release may have copied another member's journal and never kept it up.

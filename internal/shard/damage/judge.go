@@ -3,7 +3,9 @@ package damage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
@@ -16,7 +18,10 @@ const LostSign = "it has lost the rows in "
 func signOf(loss *bounds.Loss) string { return LostSign + loss.String() }
 
 // askTime is how long a suspected read may wait for another backend, which may need that very page.
-const askTime = 2 * time.Second
+// A doubtful read cannot do without that one's answer.
+const askTime, doubtTime = 2 * time.Second, 8 * time.Second
+
+var errInDoubt = fmt.Errorf("PostgreSQL has not said which transactions run: %w", syscall.ETIMEDOUT)
 
 // readSteps is how much WAL a standby's read waits for. Only after a recovery is there more, and older bounds hold too.
 const readSteps = 64 << 20 / step
@@ -75,19 +80,28 @@ func (t *Tracker) confirm(test test) (*bounds.Loss, error) {
 	if loss == nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), askTime)
-	defer cancel()
-	var flushed wal.LSN
-	if !loss.Doubtful {
-		flushed = t.server.Flush(ctx) // before 15.11, 16.7 and 17.3, a primary may truncate a file first
-	} else if running, at, err := t.server.Transactions(ctx); err == nil {
-		flushed = at
-		t.withSet(func() { t.set.NoteParents(running.Next, running.Listed) })
-	}
+	flushed, unasked := t.ask(loss)
 	if loss, err = t.lookAhead(test, flushed); loss != nil && loss.Doubtful {
-		return nil, nil
+		return nil, unasked
 	}
 	return loss, err
+}
+
+// ask has PostgreSQL say what could explain a loss, and returns how far the WAL is flushed. It fails unless it has learned what is running.
+func (t *Tracker) ask(loss *bounds.Loss) (wal.LSN, error) {
+	if !loss.Doubtful {
+		ctx, cancel := context.WithTimeout(context.Background(), askTime)
+		defer cancel()
+		return t.server.Flush(ctx), errInDoubt // before 15.11, 16.7 and 17.3, a primary may truncate a file first
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), doubtTime)
+	defer cancel()
+	running, flushed, err := t.server.Transactions(ctx)
+	if err != nil {
+		return 0, errInDoubt
+	}
+	t.withSet(func() { t.set.NoteParents(running.Next, running.Listed) })
+	return flushed, nil
 }
 
 // foreseeAll takes the WAL that a stopped server will replay, so that no read has to wait for that. It needs the lock.

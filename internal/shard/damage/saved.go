@@ -144,5 +144,19 @@ func (e *Extents) Save(ctx context.Context) error {
 	if err != nil || !e.server.Running() || redo < e.saved.Redo {
 		return err
 	}
-	return e.writeExtents(measurement{Redo: redo, Files: files, Changed: changed, Empty: empty})
+	return e.writeExtents(measurement{Redo: redo, Files: files, Changed: changed, Empty: empty, Bounded: max(e.bounded, e.saved.Bounded)})
+}
+
+// NoteBounded takes a Tracker's Saved, so that the loss of its file will show.
+func (e *Extents) NoteBounded(at wal.LSN) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.bounded = at
+}
+
+// Bounded returns the last such position that was saved.
+func (e *Extents) Bounded() wal.LSN {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.saved.Bounded
 }

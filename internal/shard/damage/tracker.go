@@ -24,6 +24,9 @@ type Options struct {
 	Copied, Led bool
 	// Guarded says that its reads will be judged.
 	Guarded bool
+	// NeedsBounds makes it damage if the saved bounds have been lost, since other members have them. They once reached Bounded.
+	NeedsBounds bool
+	Bounded     wal.LSN
 	// SaveBytes is how much WAL may pass between two savings.
 	SaveBytes uint64
 	// WatchesFiles asks for each file that goes from a primary to be judged. CheckUp looks for all of them, once it runs.
@@ -102,7 +105,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	}
 	// Replay may soon remove the WAL before the redo point, and make files longer again.
 	t.control.renew()
-	if err := t.resume(); IsHardship(err) {
+	if err := t.resume(); IsHardship(err) || errors.Is(err, ErrDamaged) {
 		return nil, err
 	}
 	t.resumed = t.set != nil
@@ -130,7 +133,7 @@ func (t *Tracker) Close() {
 
 // IsHardship tells the errors that say nothing of the files.
 func IsHardship(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, errInDoubt)
 }
 
 // begin takes on a set of bounds. It and the methods down to notePrepared need the lock.

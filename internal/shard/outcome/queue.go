@@ -7,9 +7,12 @@ import (
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
-// gather is the pause after a batch while several lookups come at once. Every lookup asks every shard,
-// and a dead gateway's clients all ask together, through all the other gateways.
-const gather = 50 * time.Millisecond
+// gather returns the pause after a batch of so many gateways' lookups. Every lookup asks every shard, and a dead
+// gateway's clients all ask together, through all the other gateways. A few gateways gather their own clients' well enough.
+func gather(gateways int) time.Duration {
+	const each, most = 2 * time.Millisecond, 50 * time.Millisecond
+	return min(time.Duration(gateways-1)*each, most)
+}
 
 // queue answers all the lookups of one kind that wait with one statement. Each gateway has one in flight, which bounds it.
 type queue struct {
@@ -47,9 +50,7 @@ func (f *queue) ask(q shardwire.Lookup, lookup func(shardwire.Lookup) (shardwire
 				member.findings, findings = findings[:len(member.IDs)], findings[len(member.IDs):]
 			}
 		}
-		if len(merged.IDs) > 1 {
-			f.notBefore = time.Now().Add(gather)
-		}
+		f.notBefore = time.Now().Add(gather(len(group)))
 	}
 	return own.findings, own.err
 }

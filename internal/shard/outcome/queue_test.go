@@ -39,3 +39,13 @@ func TestManyGatewaysShareTheStatementsOfTheirLookups(t *testing.T) {
 		t.Errorf("%d statements were run", statements.Load())
 	}
 }
+
+func TestOneGatewaysLookupsMakeNoPause(t *testing.T) {
+	var f queue
+	_, err := f.ask(shardwire.Lookup{IDs: make([]txid.ID, 16)}, func(q shardwire.Lookup) (shardwire.Findings, error) {
+		return make(shardwire.Findings, len(q.IDs)), nil
+	})
+	if pause := time.Until(f.notBefore); err != nil || pause > 0 {
+		t.Errorf("the next waits %v, after %v", pause, err)
+	}
+}

@@ -39,6 +39,9 @@ type progress struct {
 	startupPID, receiverPID int
 	// firstDead is the backend with whose death a crash began.
 	firstDead int
+	// workerDied says that it was a parallel worker, and deadStatement is the first line of what it ran.
+	workerDied    bool
+	deadStatement string
 
 	consistent bool
 	readable   bool // takes connections as a standby
@@ -138,6 +141,9 @@ func (r *logReader) read(line string, relay *relay) {
 	switch label, rest, _ := strings.Cut(text, ":  "); {
 	case strings.HasPrefix(text, "DETAIL:  The database subdirectory") && r.last.pid == pid && strings.HasPrefix(r.last.text, "FATAL:"):
 		r.noteDamage(rest)
+		return
+	case source == "postmaster" && pid != 0 && strings.HasPrefix(text, deadStatement):
+		r.noteDeadStatement(text)
 		return
 	case label == "DETAIL" && r.last.pid == pid && hardship.MatchString(rest):
 		r.noteStarved()

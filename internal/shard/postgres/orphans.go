@@ -73,3 +73,33 @@ func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepa
 	}
 	return orphans, true, nil
 }
+
+// endMakers ends the transactions that may have made files, and counts them. Each holds the strongest lock on its new relation.
+const endMakers = `SELECT count(pg_terminate_backend(pid)) FROM pg_stat_get_activity(NULL)
+	WHERE backend_xid IS NOT NULL AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock')`
+
+// AbortMakers has a primary that serves no more log the end of those, so that every member removes their files.
+// It gives up after patience, and they then stay as after a crash.
+func (s *Server) AbortMakers(patience time.Duration) {
+	log := s.log.Load()
+	if log == nil {
+		return
+	}
+	done := make(chan struct{})
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	go func() { // another query may hold the connection for longer
+		defer close(done)
+		for {
+			row, err := log.looker.query(ctx, log.term, endMakers)
+			if err != nil || row[0] == "0" || !alarm.Sleep(ctx, 2*time.Millisecond) {
+				break
+			}
+		}
+		_, _ = log.looker.query(ctx, log.term, flushLog) // an abort flushes nothing, and some have come by themselves
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}

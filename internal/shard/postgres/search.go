@@ -86,6 +86,7 @@ func (t *search) prepare(ctx context.Context, c control) error {
 		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem, Alone: !s.Replicated},
 		Dir:    s.data(), Copied: s.exists(labelFile), Led: s.led, Guarded: guard == GuardOn,
 		SaveBytes: uint64(s.maxWALMB()) << 20 / 8, WatchesFiles: s.watchesFiles(), CheckUp: s.checkUp,
+		NeedsBounds: s.NeedsBounds, Bounded: t.extents.Bounded(),
 	})
 	return err
 }
@@ -103,6 +104,7 @@ func (t *search) run(p *process) {
 			return
 		}
 		seen = state.checkpoints
+		t.extents.NoteBounded(t.tracker.Saved())
 		if err := t.extents.Save(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot save the sizes of PostgreSQL's files", "error", err)
 		}

@@ -84,7 +84,9 @@ type Options struct {
 	// Archived keeps some old WAL for the archive, in a shard of one too.
 	Archived bool
 	// Guarded has each page checked as PostgreSQL reads it.
-	Guarded        bool
+	Guarded bool
+	// NeedsBounds makes it damage if the pages' bounds are lost. Without it they are learned again from the same disk.
+	NeedsBounds    bool
 	Secret         secret.Secret
 	SharedBuffers  string
 	MaxWALMB       int

@@ -80,8 +80,8 @@ func (s *storage) describeSegment(ctx context.Context, segment wal.Position, sin
 		args = append(args, "--start="+since.String())
 	}
 	args = append(args, inherited+segmentFile(segment.Timeline, segment.LSN))
-	if next := segmentFile(segment.Timeline, segment.LSN+wal.SegmentSize); s.exists(next) {
-		args = append(args, inherited+next) // the last record may end there
+	if last := s.lastSegmentOf(segment); last != segment.LSN {
+		args = append(args, inherited+segmentFile(segment.Timeline, last))
 	}
 	runtime.LockOSThread() // for Pdeathsig
 	defer runtime.UnlockOSThread()
@@ -91,4 +91,23 @@ func (s *storage) describeSegment(ctx context.Context, segment wal.Position, sin
 		err = nil
 	}
 	return string(out), err
+}
+
+// lastSegmentOf returns a segment by which a segment's last record has ended. A commit's can fill many.
+func (s *storage) lastSegmentOf(segment wal.Position) wal.LSN {
+	const restOffset = 16 // in a page's header, of the length that an unfinished record has left
+	last := segment.LSN
+	for {
+		file, err := s.root.Open(segmentFile(segment.Timeline, last+wal.SegmentSize))
+		if err != nil {
+			return last
+		}
+		var rest [4]byte
+		_, err = file.ReadAt(rest[:], restOffset)
+		_ = file.Close()
+		// The pages' headers take the remainder.
+		if last += wal.SegmentSize; err != nil || binary.NativeEndian.Uint32(rest[:]) < wal.SegmentSize-wal.SegmentSize/100 {
+			return last
+		}
+	}
 }

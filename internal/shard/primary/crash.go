@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,12 +30,58 @@ func (b *branch) lookForCrash(err error) {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, crashPatience)
 	defer cancel()
-	firstDead := t.FirstDead(ctx)
+	c := t.readCrash(ctx)
 	t.mu.Lock()
 	defer t.unlock()
-	if b.job.ranOn(firstDead) {
+	if slices.Contains(t.culprits(c), b) {
 		t.end(errCrashed)
 	}
+}
+
+// crash is what PostgreSQL's log says of the first process to die.
+type crash struct {
+	pid       int
+	isWorker  bool
+	statement string
+}
+
+func (t *term) readCrash(ctx context.Context) crash {
+	c := crash{pid: t.FirstDead(ctx)}
+	if c.pid != 0 && t.DeadWorker != nil {
+		c.statement, c.isWorker = t.DeadWorker()
+	}
+	return c
+}
+
+// culprits returns the branches that a crash is blamed on. It needs t.mu. A worker may die before anyone has seen whose
+// it is. Then those count that run its statement, or else the only one that could have had a worker.
+func (t *term) culprits(c crash) []*branch {
+	if c.pid == 0 {
+		return nil
+	}
+	var scanning, alike []*branch
+	for b := t.first; b != nil; b = b.next {
+		switch {
+		case b.job.ranOn(c.pid):
+			return []*branch{b}
+		case !c.isWorker || b.job.pid == 0 || b.Job.Statements == nil || b.Request.Role == "":
+			continue
+		}
+		if slices.ContainsFunc(b.Job.Statements, mayHaveWorkers) {
+			scanning = append(scanning, b)
+		}
+		if c.statement != "" && slices.ContainsFunc(b.Job.Statements, func(s shardwire.Statement) bool { return strings.HasPrefix(s.SQL, c.statement) }) {
+			alike = append(alike, b)
+		}
+	}
+	if alike == nil && len(scanning) == 1 {
+		return scanning
+	}
+	return alike
+}
+
+func mayHaveWorkers(s shardwire.Statement) bool {
+	return !s.Access.Proved() || s.Access.Reads != "" && !s.Access.Pointed()
 }
 
 // isFarewell reports whether a notice is that of a backend which exits because PostgreSQL is going down.

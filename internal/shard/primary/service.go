@@ -80,6 +80,8 @@ type Term struct {
 	ShowsCut func(ctx context.Context, source, message string) bool
 	// FirstDead returns the backend whose death has crashed PostgreSQL, or 0. It waits for one until the context ends.
 	FirstDead func(context.Context) int
+	// DeadWorker, if set, reports whether that was a parallel worker, and how its statement began if that is known.
+	DeadWorker func() (statement string, died bool)
 	// Room, if set, returns the level of the shard's disks. It must be cheap.
 	Room func() room.Level
 	// KeepsCatalog leaves the shard with the catalog of the last release, which other nodes may still run.

@@ -202,15 +202,15 @@ func (t *term) tick() {
 
 // dropBranches lets go of every branch, once the term has ended. Those with a Job under way let go of their backends themselves.
 func (t *term) dropBranches() {
-	firstDead := t.FirstDead(t.ctx)
+	crashed := t.readCrash(t.ctx)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.workers.dismiss()
+	for _, b := range t.culprits(crashed) {
+		b.blame()
+	}
 	for t.first != nil {
 		b := t.first
-		if b.job.ranOn(firstDead) {
-			b.blame()
-		}
 		b.interrupt()
 		if !b.working && b.backend != nil {
 			b.backend.Close()

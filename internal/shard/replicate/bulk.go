@@ -81,6 +81,9 @@ func (s *Stream) watchBulk(b *brake) {
 			s.change(func() { s.flushesAsked++ })
 		}
 		hold := holdFor(end, limit)
+		if hold > 0 {
+			s.brakedAt.Store(int64(alarm.Now()))
+		}
 		held := hold > 0 && s.config.Primary.HoldWriters(ctx, hold)
 		if held || end >= before+bulkBytes {
 			calm = 0
@@ -89,6 +92,13 @@ func (s *Stream) watchBulk(b *brake) {
 			alarm.Sleep(ctx, lookTime)
 		}
 	}
+}
+
+// IsCrowded reports whether WAL has lately been written faster than the standbys took it. It then fills their links or the disk.
+func (s *Stream) IsCrowded() bool {
+	const lately = 2 * time.Second
+	at := time.Duration(s.brakedAt.Load())
+	return at != 0 && alarm.Now() < at+lately
 }
 
 // Writers is what bulk writers have done between two looks.

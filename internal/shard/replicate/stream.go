@@ -71,7 +71,9 @@ type Stream struct {
 	// flushes wakes the flusher, and segments says that the log has entered another.
 	flushes, segments chan struct{}
 	durable           atomic.Uint64
-	onDurable         atomic.Pointer[func(wal.LSN)]
+	// brakedAt is when the log was last too far ahead of the standbys.
+	brakedAt  atomic.Int64
+	onDurable atomic.Pointer[func(wal.LSN)]
 
 	mu       sync.Mutex
 	schedule schedule
