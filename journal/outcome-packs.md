@@ -40,4 +40,4 @@ Packing that hour took 48 s on two busy cores, four fifths of it resting. A sess
 
 ## Many lookups at once
 
-Each lookup asks every shard, and a dead gateway's clients all ask together. Each gateway used to gather its own questions for 50 ms, which does nothing when they are spread over a hundred gateways. The shard now gathers them, so it runs at most about 40 statements a second for any number of gateways. A lone lookup still waits for nothing. The messages remain one for each lookup and shard. Fencing all of a dead gateway's ids at once would not spare those, since any shard may have been the home.
+Each lookup asks every shard, and a dead gateway's clients all ask together. Each gateway used to gather its own questions for 50 ms, which does nothing when they are spread over a hundred gateways. The shard now gathers them, so it runs at most about 40 statements a second for any number of gateways. A lone lookup still waits for nothing. The messages remain one for each lookup and shard. Fencing all of a dead gateway's ids at once would not spare those, since any shard may have been the home. Its pause now [grows with the number of gateways](bugs/lookups-pause-after-each-batch.md) that ask.

@@ -83,7 +83,7 @@ The scrub's own memory is gone. The primary still compares its records with the 
 
 The node learns of a change from the WAL, or by seeing it on the disk. If neither has happened, the run in which the change was lost and a run in which it was never made give the node the same WAL and the same pages. It must pass the second, so it passes the first.
 
-- **A sequence's last 32 values.** PostgreSQL logs a sequence once in 32 draws, and the page keeps its position in between. A page that goes back within those gives values again.
+- **A sequence's last 32 values.** PostgreSQL logs a sequence once in 32 draws, and the page keeps its position in between. A page that goes back within those gives values again. That was [closed later](bugs/lost-write-repeats-sequence-values.md).
 - **A page whose record is not flushed**, if its file is cut just then; and a page that a build has written and not logged yet.
 - **Damage from before a page had a bound**, or a multixact its checksum. The scrub takes what it first sees for the truth.
 - **Changed bytes without checksums**, in a cluster from 0.1.0. Whole pages are judged as elsewhere, and a zeroed half is noticed if a line pointer leads there. Turning checksums on member by member is unsafe, since `pg_rewind` would mix pages with and without them.

@@ -1,23 +1,25 @@
-# A full disk counted as a damaged one
+# A full disk counted as damage, and an election then lost commits
 
-Found by a model testing failovers.
+Found by a model testing failovers and disks.
 
 ## How it showed
 
-A full standby, an outdated disk and a member that had been cut off lost 5,000 acknowledged rows.
+One standby was cut off, the other's disk filled, and the primary restarted on an old disk. 5,000 acknowledged rows were lost.
 
 ## Cause
 
-The text of a short write names no cause, so the failed replay passed for damage. The election then did without that member, although a voter was below its floor. The opposite mistake left a bad `pg_filenode.map` unnoticed, since its error has no code.
+PostgreSQL's "wrote only 4096 of 8192 bytes" names no cause, so the full member called itself damaged. An election does without a damaged member, and did so although another was known to be below its floor.
 
 ## Fix
 
-An exit with an SQLSTATE of class 53 is no damage. A member remembers that it was found below its floor, and beside a damaged one it elects nobody. The map's errors count as damage, by their source file.
+- An exit with an SQLSTATE of class 53, or with such a cause in its detail, is no damage.
+- A floor remembers that its disk was found below it. Such a member and a damaged one are two bad disks, and elect nobody.
+- There is a third verdict. A member whose Fence fails eight times in a row, for no known cause, takes a new copy as one that is too far behind does. It lowers no quorum.
 
 ## Cost
 
-A shard with one outdated and one damaged disk waits for its operator.
+A shard with one damaged and one outdated disk waits for its operator.
 
 ## Test
 
-`TestExitsAreJudgedByTheirCause` and `TestOldDiskBesideADamagedOneStopsTheShard`.
+`TestExitsAreJudgedByTheirCause`, `TestOldDiskBesideADamagedOneStopsTheShard`.

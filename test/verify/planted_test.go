@@ -302,6 +302,10 @@ var plantedBugs = []plantedBug{{
 	"internal/shard/postgres/guarded.go", "return p.log.exitReason()", "return ErrDamaged",
 	"--shards 1 --faults kill-postgres --count 1 --bulk-mb 0", []history.Check{history.FalseAlarm},
 }, {
+	"nothing stops a writer before the disks are full",
+	"internal/shard/room.go", "level := room.Judge(own, standbys)", "level := room.Ample",
+	"--shards 1 --faults full-disks --count 2 --bulk-mb 0", []history.Check{history.Recovery},
+}, {
 	"a silent retry leaves out a NOTIFY",
 	"internal/gateway/txn/attempt/attempt.go", "Undoes() bool { return a.started }", "Undoes() bool { return false }",
 	threeShards, []history.Check{history.Notifications},

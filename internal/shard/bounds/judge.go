@@ -70,7 +70,7 @@ func (s *Set) judgeReadable(f File, page int, content Page) *Loss {
 	case known&grades != 0 && s.lacksHalf(content):
 		return &Loss{File: f, Page: page, how: "ends in zeros"}
 	case known.allows(content):
-		return nil
+		return s.judgeDraws(f, page, content)
 	case content.isNew():
 		return &Loss{File: f, Page: page, how: "is zeros"}
 	}
@@ -164,6 +164,9 @@ func (s *Set) Learn(f File, page int, content Page, c Checkpoint) {
 		return
 	}
 	t, block := s.table(relationOf(f)), f.Block(page)
+	if block == 0 {
+		s.LearnDraws(f, content)
+	}
 	// PostgreSQL logs a truncation before it does that, and only a checkpoint shows that it is done.
 	isSettled := content.HasPosition() && content.Position() <= c.Redo && t.cut < c.Redo
 	switch known := t.bound(block); {

@@ -157,7 +157,7 @@ func (s *Set) Gone(f File, redo wal.LSN) {
 		s.truncate(t, 0)
 	}
 	if !f.IsLog() {
-		s.forgetShortening(f)
+		s.forgetAsides(f)
 	}
 }
 
@@ -169,7 +169,7 @@ func (s *Set) cut(key File, kept int, at wal.LSN) {
 
 func (s *Set) drop(key File, at wal.LSN) {
 	s.cut(key, 0, at)
-	s.forgetShortening(key)
+	s.forgetAsides(key)
 	s.tables[key].dropped = max(s.tables[key].dropped, at)
 }
 
@@ -223,6 +223,9 @@ func (s *Set) RollBack(redo wal.LSN) {
 // Inherit makes another member's Set fit for a copy of that member, or one that was rewound onto it.
 func (s *Set) Inherit() {
 	for _, t := range s.tables {
+		if t.file == drawsOf(t.file) { // a former primary's page has values left that a standby's has not
+			s.truncate(t, 0)
+		}
 		t.each(func(block int, word uint64) {
 			if b := bound(word); !t.file.kind.isLog() && b&grades == learned {
 				s.put(t, block, uint64(b&^grades|written))

@@ -9,7 +9,7 @@ import (
 // An outdated file could bring back the pages that a truncation has removed, and those have no bounds.
 // So each relation's last truncation is kept, in a table with one word: the record's end, at the first block that went.
 
-// shorteningOf returns the key of that table. No other uses the map's name.
+// shorteningOf returns the key of that table. A map has none of its own.
 func shorteningOf(f File) File {
 	return File{kind: visibilityMap, database: f.database, relation: f.relation}
 }
@@ -18,14 +18,17 @@ func shorteningOf(f File) File {
 func (s *Set) noteShortening(r *wal.Record) {
 	name, kept, isTruncation := r.Truncation()
 	if key, ok := keyOf(name); isTruncation && ok {
-		s.forgetShortening(key)
+		s.forgetAsides(key)
 		s.put(s.table(shorteningOf(key)), int(kept), uint64(boundAt(r.End, written)))
 	}
 }
 
-func (s *Set) forgetShortening(f File) {
-	if t := s.tables[shorteningOf(f)]; t != nil {
-		s.truncate(t, 0)
+// forgetAsides forgets what is kept of a relation beside its own table.
+func (s *Set) forgetAsides(f File) {
+	for _, key := range [...]File{shorteningOf(f), drawsOf(f)} {
+		if t := s.tables[key]; t != nil {
+			s.truncate(t, 0)
+		}
 	}
 }
 

@@ -274,7 +274,7 @@ func (d *decoder) position() wal.LSN { return wal.LSN(d.next(math.MaxUint64)) }
 
 func (d *decoder) file() File {
 	f := File{kind(d.next(uint64(parentLog))), d.word(), d.word(), d.word()}
-	if isKey := f == relationOf(f) || f == shorteningOf(f) || f.kind.isLog() && f == (File{kind: f.kind, segment: f.segment}); !isKey {
+	if isKey := f == relationOf(f) || f == shorteningOf(f) || f == drawsOf(f) || f.kind.isLog() && f == (File{kind: f.kind, segment: f.segment}); !isKey {
 		d.fail()
 	}
 	return f

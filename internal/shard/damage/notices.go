@@ -23,6 +23,9 @@ type notices struct {
 	raw  syscall.RawConn
 	// watched has the directories by their watches.
 	watched map[int32]string
+	// written has the files whose writes are told to onWrite.
+	written map[int32]string
+	onWrite func(name string, gone bool)
 	buffer  [4096]byte
 }
 
@@ -34,7 +37,7 @@ func openNotices(dir Dir) (*notices, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &notices{dir: dir, file: os.NewFile(uintptr(fd), "inotify"), watched: map[int32]string{}}
+	n := &notices{dir: dir, file: os.NewFile(uintptr(fd), "inotify"), watched: map[int32]string{}, written: map[int32]string{}}
 	if n.raw, err = n.file.SyscallConn(); err == nil {
 		err = n.watchAll(fd)
 	}
@@ -69,6 +72,27 @@ func (n *notices) watch(fd int, dir string) error {
 	})
 }
 
+// watchWrites must not run beside read.
+func (n *notices) watchWrites(name string) (err error) {
+	failure := n.raw.Control(func(fd uintptr) {
+		err = n.dir.WithDescriptor(func(root int) error {
+			watch, err := unix.InotifyAddWatch(int(fd), fmt.Sprint("/proc/self/fd/", root, "/", n.dir.path(name)), unix.IN_MODIFY)
+			if err == nil {
+				n.written[int32(watch)] = name
+			}
+			return err
+		})
+	})
+	return errors.Join(failure, err)
+}
+
+func (n *notices) takeWrite(watch int32, events uint32) {
+	gone := events&unix.IN_IGNORED != 0
+	if n.onWrite(n.written[watch], gone); gone {
+		delete(n.written, watch)
+	}
+}
+
 // await returns once there is a notice. It may run beside read.
 func (n *notices) await() error {
 	return n.raw.Read(func(fd uintptr) bool {
@@ -89,7 +113,11 @@ func (n *notices) read(visit func(name string)) error {
 			for rest := n.buffer[:size]; len(rest) > 0; {
 				order := binary.NativeEndian
 				watch, events, end := int32(order.Uint32(rest)), order.Uint32(rest[4:]), unix.SizeofInotifyEvent+order.Uint32(rest[12:])
-				n.take(int(fd), path.Join(n.watched[watch], string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"))), events, visit)
+				if _, isFile := n.written[watch]; isFile {
+					n.takeWrite(watch, events)
+				} else {
+					n.take(int(fd), path.Join(n.watched[watch], string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"))), events, visit)
+				}
 				rest = rest[end:]
 			}
 		}

@@ -21,6 +21,8 @@ type removals struct {
 	tracker *Tracker
 	// heard wakes the judge.
 	heard chan struct{}
+	// draws shares the notices.
+	draws *draws
 
 	mu      sync.Mutex
 	notices *notices
@@ -41,7 +43,8 @@ func watchRemovals(tracker *Tracker) (*removals, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot watch for removed files; raise fs.inotify.max_user_instances and max_user_watches: %w", err)
 	}
-	r := &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1)}
+	r := &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1), draws: newDraws()}
+	notices.onWrite = r.draws.changed
 	if notices.eachClosed(r.suspect); tracker.OwesCheckup() {
 		r.suspect(anyName)
 	}
@@ -141,6 +144,11 @@ func (r *removals) run(ctx context.Context) {
 			_ = r.look()
 		}
 	}()
+	go r.draws.run(ctx, r.tracker, func(name string) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.notices.watchWrites(name)
+	})
 	// A standby may take no connections for long, and each try starts a process.
 	var again <-chan time.Time
 	for running, pause := true, removalPoll; running; {

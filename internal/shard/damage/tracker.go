@@ -198,6 +198,9 @@ func (t *Tracker) note(r *wal.Record) error {
 			return t.refusal
 		}
 	}
+	if watcher := t.removals.Load(); watcher != nil && r.Manager == wal.SequenceManager {
+		watcher.draws.logged(r)
+	}
 	t.set.Note(r, !isOwn || !t.leads)
 	return nil
 }

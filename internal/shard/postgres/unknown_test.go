@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -65,6 +66,41 @@ func TestPagesThatVacuumHasRemovedStayAway(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestLostWriteOfASequenceRepeatsNoValue(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restarts), func(t *testing.T) {
+			t.Parallel()
+			a := primaryWith(t, smallOptions(t))
+			a.sql("CREATE SEQUENCE s; CREATE TABLE filler (pad text) WITH (fillfactor = 10)")
+			file := a.fileOf("s")
+			draw := func(values int) []byte {
+				a.sql(fmt.Sprintf("SELECT nextval('s') FROM generate_series(1, %d); INSERT INTO filler SELECT repeat('x', 500) FROM generate_series(1, 3000)", values))
+				return must(a.root.ReadFile(file))
+			}
+			a.checkpoint()
+			older := draw(1)
+			if newer := draw(20); bytes.Equal(older, newer) || !bytes.Equal(older[:8], newer[:8]) {
+				t.Fatal("the page has not changed within one position, so this test no longer tests anything")
+			}
+			check(poll(a.ctx, func() (bool, error) {
+				return a.search.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, older) != nil, nil
+			}))
+			if restarts {
+				a.checkpoint()
+				check(a.search.tracker.Save())
+				a = a.restartNode()
+				a.promote(3)
+				check(a.Vouch(a.ctx))
+			}
+			session := a.session()
+			a.overwrite(file, 0, older)
+			if row, err := query(a.ctx, session, "SELECT nextval('s')"); err == nil || !a.Condemned() {
+				t.Errorf("it answered %q, %v", row, err)
+			}
+		})
 	}
 }
 

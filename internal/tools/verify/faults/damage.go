@@ -25,6 +25,13 @@ var (
 		{"postgres/data/pg_xact", os.RemoveAll},
 		{"postgres/data/pg_wal/0*", os.RemoveAll},
 	}
+	// PostgreSQL starts without these, or fails with no code for damage.
+	smallHarms = []harm{
+		{"postgres/data/pg_wal/*.history", os.RemoveAll},
+		{"postgres/data/global/pg_filenode.map", zeroHead},
+		{"postgres/data/base/?????/pg_filenode.map", zeroHead},
+		{"postgres/data/sluice_bounds*", zeroHead},
+	}
 	metaHarms = []harm{
 		{"etcd-*/member/snap/db", zeroHead},
 		{"etcd-*/member/snap/db", flipCeilings},

@@ -86,3 +86,30 @@ func largeSort(ctx context.Context, j *Injector) error {
 	}
 	return nil
 }
+
+// fillTogether leaves all members of shard 0 little room, and runs a statement that would fill any disk. The shard must go on within that room.
+func fillTogether(ctx context.Context, j *Injector) (err error) {
+	const (
+		room      = 400 << 20
+		statement = "CREATE TABLE verify_endless AS SELECT repeat(md5(g::text), 58) FROM (SELECT generate_series(n, 1000000000) g FROM verify_heavy) numbers"
+	)
+	j.fault.Nodes = j.membersOf(0)
+	for _, name := range j.fault.Nodes {
+		undo, failure := j.leaveRoom(j.Cluster.NodeDir(name), room)
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = errors.Join(err, undo()) }()
+	}
+	limited, cancel := context.WithTimeout(ctx, 2*recoveryLimit)
+	defer cancel()
+	ended, err := j.startHeavy(limited, statement)
+	if err != nil {
+		return err
+	}
+	if got := <-ended; ctx.Err() == nil && got != "53100" {
+		j.Stuck = append(j.Stuck, "a table that is larger than the disks gave "+got+", and not 53100")
+	}
+	j.awaitShard(ctx, 0, j.load.Now())
+	return nil
+}

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,24 @@ func (j *Injector) holdFull(ctx context.Context, dir string) error {
 	err := j.Sandbox.fillDisk(dir)
 	j.hold(ctx, 2000, 6000)
 	return errors.Join(err, resizeDisk(dir, smallDisk))
+}
+
+// leaveRoom takes all of a small disk's free space but so many bytes.
+func (j *Injector) leaveRoom(dir string, room uint64) (undo func() error, err error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return nil, err
+	}
+	spare := max(disk.Bavail*uint64(disk.Bsize), room+1) - room
+	if !j.usesImages() {
+		return func() error { return resizeDisk(dir, smallDisk) }, resizeDisk(dir, fmt.Sprint("size=", disk.Blocks*uint64(disk.Bsize)-spare))
+	}
+	ballast, err := os.Create(filepath.Join(dir, "ballast"))
+	if err != nil {
+		return nil, err
+	}
+	defer ballast.Close()
+	return func() error { return os.Remove(ballast.Name()) }, unix.Fallocate(int(ballast.Fd()), 0, 0, int64(spare))
 }
 
 // memoryOf is where this process finds what a member has as its /dev/shm.
