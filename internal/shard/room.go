@@ -61,7 +61,8 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 			go n.askRoom(ctx, i, &told[i])
 		}
 	}
-	var writers postgres.WriterWatch
+	var looking attempt[error]
+	writers := new(postgres.WriterWatch)
 	standbys := make([]room.Disk, n.size)
 	for interval := leastRoomInterval; alarm.Sleep(ctx, interval); {
 		own, _ := n.postgres.Disk() // one that cannot be measured stops nothing
@@ -74,7 +75,7 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 		level := room.Judge(own, standbys)
 		judged.Store(int32(level))
 		if level == room.Ample {
-			writers = postgres.WriterWatch{}
+			writers = new(postgres.WriterWatch)
 			continue
 		}
 		if n.service.Stats().Branches == 0 {
@@ -84,11 +85,16 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 		if own.Level() != room.Ample && n.service.StopSorts(room.SortsToStop(n.postgres.Sorts(), own.Level())) && level != room.Spent {
 			continue
 		}
-		pids, err := n.postgres.LongWriters(ctx, &writers)
-		if err != nil {
-			slog.Debug("cannot find the writers that fill the disk", "error", err) // the next look tries again
-		}
-		n.service.StopWriters(pids)
+		// That query can be slow, and sorts must not go unwatched meanwhile.
+		watch := writers
+		looking.poll()
+		looking.start(func() error {
+			pids, err := n.postgres.LongWriters(ctx, watch) // if it fails, the next look tries again
+			if room.Level(judged.Load()) != room.Ample {
+				n.service.StopWriters(pids)
+			}
+			return err
+		})
 	}
 }
 

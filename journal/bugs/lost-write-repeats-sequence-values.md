@@ -24,4 +24,4 @@ An `inotify` watch for each of up to 1,024 sequences, and a read from the kernel
 
 ## Test
 
-`TestLostWriteOfASequenceRepeatsNoValue`.
+`TestLostWriteOfASequenceRepeatsNoValue`. The tester's script reads the damaged file once more, which is gone while the member copies anew, so it was run with that read made optional.

@@ -16,7 +16,7 @@ At the disk's [reserve](oversized-statement-stops-shard.md) the primary cancels 
 
 ## Cost
 
-More sorts may fail than strictly had to.
+More sorts may fail than strictly had to. On a machine so busy that the node gets no turn, eight sorts in memory-backed files once outran it, and got PostgreSQL's own 53100. The search for writers no longer holds up that for sorts, and the test forces its order in place of that race.
 
 ## Test
 
