@@ -87,7 +87,7 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 		}
 		// That query can be slow, and sorts must not go unwatched meanwhile.
 		watch := writers
-		looking.poll()
+		_, _ = looking.poll()
 		looking.start(func() error {
 			pids, err := n.postgres.LongWriters(ctx, watch) // if it fails, the next look tries again
 			if room.Level(judged.Load()) != room.Ample {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,7 +61,14 @@ func options(t *testing.T) Options {
 func open(t *testing.T, index int, o Options) *member {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute) // for a whole test, so that a hang fails
 	t.Cleanup(cancel)
+	// Operators may not set this, but the bounds must bear the images that it logs.
+	const checking = "wal_consistency_checking=all"
+	given := o.Settings
+	o.Settings = slices.DeleteFunc(slices.Clone(given), func(setting string) bool { return setting == checking })
 	m := &member{must(Open(ctx, o)), t, ctx, index}
+	if m.Settings = given; slices.Contains(given, checking) {
+		m.settings["wal_consistency_checking"] = "all"
+	}
 	t.Cleanup(m.Close)
 	return m
 }
