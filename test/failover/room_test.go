@@ -72,8 +72,8 @@ func TestSortsTogetherLeaveTheReserve(t *testing.T) {
 	d.RunEach("CREATE TABLE lines AS SELECT i AS id, repeat(md5(i::text), 30) AS label FROM generate_series(1, 200) i", "BEGIN", "INSERT INTO orders VALUES (1)")
 	var sorts []func() (string, error)
 	for range 3 {
-		sorts = append(sorts, d.Cluster.Session(t, 0).Start(`SELECT pg_sleep(60), length(l || r)
-			FROM (SELECT a.label l, b.label r FROM lines a, lines b ORDER BY a.id * b.id OFFSET 0) sorted LIMIT 1`))
+		sorts = append(sorts, d.Cluster.Session(t, 0).Start(`SELECT sum(length(CASE WHEN n = 1 THEN pg_sleep(60)::text END || l || r))
+			FROM (SELECT a.label l, b.label r, row_number() OVER (ORDER BY a.id * b.id) n FROM lines a, lines b) sorted`))
 	}
 	primary := d.Primary(t, 0)
 	testcluster.Dial(t, d.SocketDSN(primary)).Await("3", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
