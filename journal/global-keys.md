@@ -34,7 +34,7 @@ A key's id is a digest of its definition without names. So the gateway needs no 
 
 ### When a duplicate is found
 
-At the statement's end, by the net change, with all releases before any claim. Replaying notes shard by shard would be an order that PostgreSQL might take, but it rejects `SET id = id - 1` and a row that moves to a lower shard. The net change never rejects what PostgreSQL accepts. It does accept a swap between shards.
+At the statement's end, by the net change, with all releases before any claim. Replaying notes shard by shard would be an order that PostgreSQL might take, but it rejects `SET id = id - 1` and a row that moves to a lower shard. The net change never rejects what PostgreSQL accepts. It did accept a swap between shards, so the shards' sequences must now [merge into a valid one](bugs/swap-stops-subscriber.md).
 
 Code therefore cannot meet such a duplicate itself. Its `ON CONFLICT` and handlers that cover 23505 are refused when they are planned. Refusing only when the other row lies elsewhere was considered, but would pass in development and fail in production.
 
@@ -73,7 +73,7 @@ With two snapshots the row's shard key is only likely, so the statement claims a
 | Insert, and on a duplicate roll back and send the row elsewhere | Triggers and sequences run twice, and the first try can fail for reasons that a conflict would have spared it. |
 | Read the entry, then send the row | Two upserts of a new value both insert, and one must restart. |
 | Lock the entry, so that the row stays | It deadlocks with `DELETE`, which takes the row first, and makes `DO NOTHING` block deleters. |
-| **Reserve the entry with `DO NOTHING`, and else read its owner** | Chosen. Upserts of one value queue there. A reservation that a row uses needs no claim. |
+| **Reserve the entry with `DO NOTHING`, and else read its owner** | Chosen. Upserts of one value queue there. The entry is [deleted again at once](bugs/upsert-with-handler-meets-itself.md), and its row claims it as any other. |
 
 If the row in conflict has gone meanwhile, the new one would be stored on the wrong shard. The note rejects it before any foreign key or `AFTER` trigger sees it, and the attempt restarts. Where that would happen every time, as when `SET` moves the row, the gateway refuses instead.
 

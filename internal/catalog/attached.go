@@ -148,7 +148,7 @@ func (c *Catalog) useForeignKeys(u *Usage, how use) {
 	}
 	for _, other := range c.relations {
 		switch {
-		case other.cascadesFrom(r, kinds):
+		case other.cascadesFrom(r, kinds) && (!u.ownShard || other.cascadesOnShard(r, kinds)):
 			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
 			touch := c.cascadeTouch(other, r, kinds)
 			u.setOff(Footprint{other.OID: touch})
@@ -211,6 +211,25 @@ func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
 		}
 	}
 	return nil
+}
+
+// below returns r, its heirs, the tables that refer to those by a key that passes a test, and so on.
+func (c *Catalog) below(r *Relation, follows func(child *Relation, k ForeignKey) bool) []*Relation {
+	tables := []*Relation{r}
+	for i := 0; i < len(tables); i++ {
+		for _, other := range c.relations {
+			refers := slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == tables[i].OID && follows(other, k) })
+			if (refers || slices.Contains(tables[i].heirs, other.OID)) && !slices.Contains(tables, other) {
+				tables = append(tables, other)
+			}
+		}
+	}
+	return tables
+}
+
+// ActedOnFrom returns r, and the tables to which the actions of foreign keys can carry a write of it.
+func (c *Catalog) ActedOnFrom(r *Relation) []*Relation {
+	return c.below(r, func(_ *Relation, k ForeignKey) bool { return k.Acts(Delete | Update) })
 }
 
 // cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.

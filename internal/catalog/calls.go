@@ -53,11 +53,11 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
-	if c.isForcedToCall(f) || f.whole.ReadsEstimates() || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil {
+	if c.isForcedToCall(f) || f.whole.ReadsEstimates() || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) {
 		return true
 	}
 	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
-		return misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
+		return c.leavesItsRow(r, f) || misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
 	})
 }
 
@@ -91,7 +91,7 @@ func (c *Catalog) homeOf(f *Function) home {
 		return tables != nil && !slices.ContainsFunc(tables, func(r *Relation) bool { return r.Kind != kind })
 	}
 	switch {
-	case all(Distributed):
+	case all(Distributed) && !slices.ContainsFunc(tables, func(r *Relation) bool { return c.firesElsewhere(r, f) }):
 		return home{rows: tables}
 	case all(Plain):
 		return home{reach: ShardZero}
@@ -158,7 +158,7 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 	duplicates, _ := c.handlesDuplicates(site, u.Footprint)
 	crossings, _ := c.awaitsCrossings(site, u.Footprint)
 	switch {
-	case duplicates != "" || crossings != "": // the gateway checks these keys when a statement ends
+	case duplicates != "" || crossings != "" || c.overtakesAction(f, u.Footprint): // the gateway checks these keys when a statement ends
 		return false
 	case u.CallsSteadily && f.Volatility == Volatile: // and gives each statement its snapshot
 		return false
@@ -390,7 +390,7 @@ func (c *Catalog) partitionCues(r *Relation) Cues {
 
 func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
-		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !t.Deferrable || r.Partitioned {
+		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !t.Deferrable && !r.actsBefore(t) || r.Partitioned {
 			continue
 		}
 		if cues.After |= t.On &^ Truncate; t.Before {

@@ -22,6 +22,8 @@ type Crossing struct {
 	From, To KeySide
 	// Depth is the longest chain of keys within shards that leads up from the child, short of a cycle.
 	Depth int
+	// Early says that a shard also checks a parent's deletion against its own children, before a cascade there removes them.
+	Early bool
 }
 
 // IsWatched reports whether shards have the right triggers. A partition that has partitions needs none.
@@ -131,6 +133,13 @@ func (c *Catalog) deriveCrossings() {
 			c.crossings[x.ID], child.refers, parent.referred = x, append(child.refers, x), append(parent.referred, x)
 		}
 	}
+	for _, x := range slices.Collect(maps.Values(c.crossings)) {
+		if x.Early = c.mustCheckEarly(x); x.Early {
+			delete(c.crossings, x.ID)
+			x.ID = fmt.Sprintf("%.12x", sha256.Sum256([]byte(x.ID)))
+			c.crossings[x.ID] = x
+		}
+	}
 }
 
 // depth follows only the keys that shards check themselves.
@@ -172,6 +181,27 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 			}
 		}
 	}
+}
+
+// precedes reports whether PostgreSQL would run the key's action before a trigger of its parent.
+func (x *Crossing) precedes(t Trigger) bool { return !t.Before && x.Acts(t.On) }
+
+func (r *Relation) actsBefore(t Trigger) bool {
+	return slices.ContainsFunc(r.referred, func(x *Crossing) bool { return x.precedes(t) })
+}
+
+// overtakesAction reports whether part of a trigger adds children that an action which is yet to run would change. A call has that run first.
+func (c *Catalog) overtakesAction(f *Function, part Footprint) bool {
+	for _, r := range c.fired()[f.OID] {
+		for _, x := range r.referred {
+			adds := func(child *Relation) bool { return part[child.OID]&Claims != 0 }
+			if slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && !t.Transition && x.precedes(t) }) &&
+				slices.ContainsFunc(c.ActedOnFrom(x.From.Table), adds) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // assignsReference reports whether a write may give a row of r, or of an heir, another parent on another shard.

@@ -30,6 +30,8 @@ type GlobalKey struct {
 	Unfit string
 	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
 	Built bool
+	// Outdated says that its triggers are those of an earlier release.
+	Outdated bool
 }
 
 // KeyPart is a column or expression of a GlobalKey.
@@ -181,6 +183,32 @@ func (c *Catalog) GlobalArbiter(r *Relation, target *routine.Conflict) *GlobalKe
 		}
 	}
 	return nil
+}
+
+// proposes reports whether a trigger fires for a row that ON CONFLICT may yet leave out.
+func (t Trigger) proposes() bool { return t.Before && t.Row && t.On&Insert != 0 }
+
+// firesElsewhere reports whether an upsert may fire f on the shard of a row in conflict, and f can make up for that by calls.
+func (c *Catalog) firesElsewhere(r *Relation, f *Function) bool {
+	barsCalls := func(other *Relation) bool {
+		return other.Kind == Reference || slices.ContainsFunc(other.Triggers, func(t Trigger) bool { return t.Function == f.OID && (t.Transition || !t.Row) })
+	}
+	return slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return !k.Exclusion && !k.Deferrable }) &&
+		slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.proposes() }) &&
+		f.Volatility == Volatile && !f.SetsConstraints && f.Sets == nil && !slices.ContainsFunc(c.fired()[f.OID], barsCalls)
+}
+
+// leavesItsRow adds that f would miss rows there.
+func (c *Catalog) leavesItsRow(r *Relation, f *Function) bool {
+	return f.Reach == OneKey && c.firesElsewhere(r, f)
+}
+
+// BoundTrigger names a trigger that is only right on the shard of a proposed row, or returns "".
+func (c *Catalog) BoundTrigger(r *Relation) string {
+	if i := slices.IndexFunc(r.Triggers, func(t Trigger) bool { return t.proposes() && c.roams(t.Function) }); i >= 0 {
+		return r.Triggers[i].Name
+	}
+	return ""
 }
 
 // ArbiterHint goes with the refusal of a GlobalArbiter.

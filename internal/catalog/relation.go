@@ -214,6 +214,8 @@ type Unique struct {
 
 // ForeignKey is a foreign key, seen from the table that has it.
 type ForeignKey struct {
+	// OID is the constraint's on shard 0. It orders the keys that refer to one table.
+	OID           uint32
 	Name          string
 	Columns       []string
 	Parent        uint32

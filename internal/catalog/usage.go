@@ -41,6 +41,8 @@ type Usage struct {
 	unfit string
 	// misread says that no proof from its text holds.
 	misread bool
+	// ownShard leaves out what the actions of keys across shards do.
+	ownShard bool
 	// named is the relation whose defaults the caller deals with.
 	named *Relation
 	// seen ends the walk through views, policies and foreign keys that refer to each other.
@@ -231,6 +233,11 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 		own := how.of(r)
 		own.touch |= c.KeyTouch(r, t)
 		c.useRelation(u, own)
+		if t.Cascades {
+			for _, child := range c.below(r, func(*Relation, ForeignKey) bool { return true }) {
+				c.useRelation(u, own.of(child))
+			}
+		}
 		if t.Inserted || t.Written && code.SetsDefault {
 			if why := c.strayDefault(r, t.Given); why != "" {
 				u.widen(Unknown, why)

@@ -46,3 +46,23 @@ func TestAnActionLendsNoTriggerTheOwnersRole(t *testing.T) {
 	s.RunEach("DROP TRIGGER sooner ON posts", remove)
 	s.Want("0", "SELECT count(*) FROM posts")
 }
+
+func TestKeysWithinShardsThatRunTooEarly(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE clubs (id int PRIMARY KEY)",
+		"CREATE TABLE games (guest int REFERENCES clubs ON DELETE RESTRICT, host int REFERENCES clubs ON DELETE CASCADE, payer int REFERENCES clubs ON DELETE CASCADE)",
+		"SELECT create_distributed_table('clubs', 'id'), create_distributed_table('games', 'host')",
+		"INSERT INTO clubs VALUES (1); INSERT INTO games VALUES (1, 1)")
+	_, err := s.Try("DELETE FROM clubs")
+	testcluster.KnownBug(t, "cascade-overtakes-check", err == nil)
+}
+
+func TestMovesThatGetFalseErrors(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE halls (id int PRIMARY KEY); CREATE TABLE seats (k int, hall int)",
+		"SELECT create_reference_table('halls'), create_distributed_table('seats', 'k')")
+	s.Run("INSERT INTO seats VALUES (%d, 99)", s.clubOn(0))
+	s.Run("ALTER TABLE seats ADD FOREIGN KEY (hall) REFERENCES halls NOT VALID")
+	_, err := s.Try("UPDATE seats SET k = %d", s.clubOn(1))
+	testcluster.KnownBug(t, "moved-row-false-errors", testcluster.SQLState(err) == "23503")
+}

@@ -37,9 +37,10 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 	for _, call := range []string{
 		"pg_sluice.note('', 1, '', '', '', NULL)", "sluice.take_key_notes(false, '')", "sluice." + entries + "_claim('{}', '{}', '')",
 		"sluice." + entries + "_release('{}', '{}', '')",
-		"sluice.reserve_keys('', '{}', '{}', '')", "sluice." + entries + "_find('{}', '')", "sluice.change_ranges('', true, '[]', '')",
+		"sluice.reserve_keys('', '{}', '{}', true, '')", "sluice.hold_keys('', '{}', '{}', '')", "sluice.set_key_triggers('members', '', '', '[]', '')",
+		"sluice." + entries + "_find('{}', '')", "sluice.change_ranges('', true, '[]', '')",
 		"sluice.watch_reference('members', '', '', '[]', '')", "sluice.run_for_key('members', '', '[]', '')", "sluice.make_runners()",
-		"sluice.empty_keys('{}', '')", "sluice.evicted_tables('')", "sluice.take_evicted('public.members', '', 0, '')", "sluice.store_evicted('[]', '')",
+		"sluice.empty_keys('{}', '')", "sluice.evicted_tables('')", "sluice.take_evicted('public.members', '', '', 0, '')", "sluice.store_evicted('[]', '')",
 		"sluice.offer_rows(1, ARRAY[1], '')", "pg_sluice.imaged_row('', 1)", "sluice.watch_shard_keys()",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '[]', '', '')", "sluice.note_rows('members', '', 1, '', '')", "sluice.allow_for_strays()",
 	} {

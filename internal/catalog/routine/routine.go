@@ -124,6 +124,8 @@ type Table struct {
 	Locked bool
 	// Deleted says that it is the target of DELETE or MERGE.
 	Deleted bool
+	// Cascades says that it is the target of TRUNCATE ... CASCADE.
+	Cascades bool
 	// Conflict is that of an insert's ON CONFLICT, or nil.
 	Conflict *Conflict
 	// Assigned lists the columns that an update sets.

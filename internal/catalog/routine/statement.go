@@ -36,6 +36,7 @@ func (c *Code) addStatement(node *pg.Node, step Step) {
 		c.LocksTables = true
 		for _, table := range n.TruncateStmt.Relations {
 			c.change(table.GetRangeVar())
+			c.Tables[len(c.Tables)-1].Cascades = n.TruncateStmt.Behavior == pg.DropBehavior_DROP_CASCADE
 		}
 	case *pg.Node_VariableSetStmt:
 		c.noteSet(n.VariableSetStmt)

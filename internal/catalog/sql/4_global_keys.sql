@@ -30,6 +30,7 @@ BEGIN
 END $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
+-- After the key's id, an update gives its row's place.
 CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[], updated boolean = false) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
@@ -46,7 +47,7 @@ BEGIN
     this_round := pg_sluice.open_round();
   END IF;
   INSERT INTO sluice.key_notes VALUES (own, this_round, NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards),
-    clock_timestamp(), key, pg_sluice.digest(value), owner, change, left(shown, 8192), subject);
+    clock_timestamp(), left(key, 24), pg_sluice.digest(value), owner, change, left(shown, 8192), subject, nullif(substr(key, 25), ''));
   RETURN false;
 END $$;
 
@@ -80,8 +81,8 @@ BEGIN
 END $$;
 
 -- Returns what a statement's notes come to, in the order of their events; see type event in package globalkey.
--- A row of nulls ends a page that is not the last, and resume asks for the next.
-CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, event integer, shown text, subject json)
+-- Turn orders the shard's rows. A row of nulls ends a page that is not the last, and resume asks for the next.
+CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, event integer, shown text, subject json, turn bigint)
   LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id_if_assigned();
@@ -94,20 +95,26 @@ BEGIN
     IF this_round IS NULL THEN
       RETURN;
     END IF;
-    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, CASE WHEN change < 0 THEN 0 ELSE kind END, net.shown, to_json(net.subject) FROM (
-      SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change) AS change, min(noted) AS noted, min(n.shown) AS shown,
+    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, e, net.shown, to_json(net.subject),
+      CASE WHEN kind > 1 THEN (extract(epoch FROM noted) * 1000000)::bigint WHEN e < 0 THEN first_turn ELSE last_claim END
+    FROM (
+      SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change)::integer AS change, min(noted) AS noted, min(n.shown) AS shown,
+        min(n.turn) AS first_turn, max(n.turn) FILTER (WHERE change >= 0) AS last_claim, (min(ARRAY[command, change]) FILTER (WHERE change <> 0))[2] AS began,
         -- While a key is being filled, 0 says that a row still has a value. That counts unless a row has lost it since.
-        bool_or(change = 0) AND (max(ARRAY[n.cmin::text::bigint, change]))[2] >= 0 AS kept
-      FROM sluice.key_notes n WHERE xid = own AND round = this_round GROUP BY 1, 2, 3, 4, 5
-    ) net, generate_series(1, CASE WHEN kind > 1 OR change = 0 AND kept THEN 1 ELSE abs(change) END) ORDER BY 4, noted;
+        bool_or(change = 0) AND (max(ARRAY[command, change]))[2] >= 0 AS kept
+      FROM (SELECT *, CASE WHEN place IS NULL THEN command ELSE min(command) OVER (PARTITION BY place) END AS turn
+        FROM (SELECT *, cmin::text::bigint AS command FROM sluice.key_notes WHERE xid = own AND round = this_round) own_notes) n
+      GROUP BY 1, 2, 3, 4, 5, CASE WHEN change IN (2, 3) THEN command END, CASE WHEN change IN (2, 3) THEN noted END
+    ) net, unnest(CASE WHEN kind > 1 THEN ARRAY[kind] WHEN change <> 0 THEN array_fill(sign(change)::integer, ARRAY[abs(change)])
+      WHEN began < 0 THEN '{-1, 1}' WHEN kept THEN '{1}' WHEN began > 0 THEN '{0}' END) e ORDER BY 4, noted;
   END IF;
   LOOP
-    FETCH rest INTO key, digest, owner, event, shown, subject;
+    FETCH rest INTO key, digest, owner, event, shown, subject, turn;
     EXIT WHEN NOT FOUND;
     RETURN NEXT;
     room := room - 100 - coalesce(octet_length(shown), 0) - coalesce(octet_length(subject::text), 0);
     IF room < 0 THEN
-      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::integer, NULL::text, NULL::json;
+      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::integer, NULL::text, NULL::json, NULL::bigint;
       RETURN;
     END IF;
   END LOOP;
@@ -152,17 +159,22 @@ $$;
 UPDATE pg_proc SET proname = proname WHERE oid IN (SELECT pg_sluice.key_functions(''));
 
 -- Makes those entries that do not exist, and returns the others. It waits for whoever is making or removing one.
-CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS TABLE (digest uuid, owner bigint)
+-- Unless they are to be kept, it deletes them again. Other writers of their values still wait for the transaction.
+CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], kept boolean, token bytea) RETURNS TABLE (digest uuid, owner bigint)
   LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
+  made tid[];
   taken uuid[];
   takers bigint[];
 BEGIN
   PERFORM sluice.authorize(token);
   LOOP
-    EXECUTE format('WITH made AS (INSERT INTO %s SELECT unnest($1), unnest($2) ON CONFLICT DO NOTHING RETURNING digest)
-      SELECT array_agg(d), array_agg(o) FROM unnest($1, $2) AS wanted (d, o) WHERE NOT EXISTS (SELECT FROM made WHERE digest = d)', pg_sluice.entries(key))
-      INTO digests, owners USING digests, owners;
+    EXECUTE format('WITH made AS (INSERT INTO %s SELECT unnest($1), unnest($2) ON CONFLICT DO NOTHING RETURNING digest, ctid AS place)
+      SELECT array_agg(d), array_agg(o), ARRAY(SELECT place FROM made) FROM unnest($1, $2) AS wanted (d, o)
+      WHERE NOT EXISTS (SELECT FROM made WHERE digest = d)', pg_sluice.entries(key)) INTO digests, owners, made USING digests, owners;
+    IF NOT kept AND made <> '{}' THEN
+      EXECUTE format('DELETE FROM %s WHERE ctid = ANY ($1)', pg_sluice.entries(key)) USING made;
+    END IF;
     EXIT WHEN digests IS NULL;
     EXECUTE format('SELECT array_agg(digest), array_agg(owner) FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) INTO taken, takers USING digests;
     RETURN QUERY SELECT unnest(taken), unnest(takers);
@@ -171,6 +183,13 @@ BEGIN
       LEFT JOIN unnest(taken) AS seen ON seen = d WHERE seen IS NULL;
     EXIT WHEN digests IS NULL;
   END LOOP;
+END $$;
+
+-- Has other writers of these values wait, as they would for the deletion. They do not for a mere lock.
+CREATE FUNCTION sluice.hold_keys(key text, digests uuid[], owners bigint[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  EXECUTE format('UPDATE %s SET owner = o FROM unnest($1, $2) AS going (d, o) WHERE digest = d AND owner = o', pg_sluice.entries(key)) USING digests, owners;
 END $$;
 
 -- Claims or releases entries that have ranges, given as objects.
@@ -250,7 +269,7 @@ BEGIN
   UPDATE pg_class SET relname = relname WHERE oid IN (SELECT tgrelid FROM sluice.key_triggers WHERE key = ANY (ids));
 END $$;
 
--- In this and the next two, the replication role spares each command the event triggers.
+-- In this and the next three, the replication role spares each command the event triggers.
 CREATE FUNCTION sluice.forget_key(id text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
 DECLARE
   made regprocedure;
@@ -266,9 +285,9 @@ BEGIN
   EXECUTE 'DROP TABLE IF EXISTS ' || pg_sluice.entries(id);
 END $$;
 
--- Gives a key these triggers, and no entries. That locks the table against writers. It returns the table's size.
+-- Gives a key these triggers in place of those that it has. That locks the table against writers.
 -- Parsing the conditions runs no user's code, for a key that is not described as unfit.
-CREATE FUNCTION sluice.watch_key(target regclass, id text, index name, triggers jsonb, columns text, token bytea) RETURNS bigint
+CREATE FUNCTION sluice.set_key_triggers(target regclass, id text, index name, triggers jsonb, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET intervalstyle = 'postgres' AS $$
 DECLARE
@@ -276,11 +295,20 @@ DECLARE
     WHERE indrelid = target AND relname = index AND condeferrable);
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.forget_key(id, token);
+  PERFORM pg_sluice.drop_trigger(oid) FROM sluice.key_triggers WHERE key = id;
   PERFORM pg_sluice.add_trigger(target, id, "Name", "Event", nullif("Condition", ''), "Later", deferrable_constraint, true)
     FROM jsonb_to_recordset(triggers) AS t ("Name" text, "Event" text, "Condition" text, "Later" text);
   -- The shard's own check could meet a stray, and the entries find all duplicates.
   PERFORM pg_sluice.mute(deferrable_constraint, true) WHERE deferrable_constraint IS NOT NULL;
+END $$;
+
+-- Also gives it a table with no entries. It returns the size of the user's table.
+CREATE FUNCTION sluice.watch_key(target regclass, id text, index name, triggers jsonb, columns text, token bytea) RETURNS bigint
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM sluice.forget_key(id, token);
+  PERFORM sluice.set_key_triggers(target, id, index, triggers, token);
   EXECUTE format('CREATE TABLE %s (%s) USING heap', pg_sluice.entries(id), columns);
   PERFORM pg_sluice.make_key_functions(id), sluice.give_identities();
   -- pg_dump leaves out the members of an extension.
@@ -376,6 +404,7 @@ BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', coalesce(filling.label, relname), 'Filling', nullif(filling.label IS NOT NULL, false), 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
       'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
       'Exclusion', nullif(indisexclusion, false), 'Deferrable', nullif(condeferrable, false),
+      'Outdated', (SELECT bool_or(tgname = concat('Key_sluice_', id, '_update')) OR NULL FROM sluice.key_triggers WHERE tgrelid = target AND key = id),
       'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A' AND NOT fills))
     ORDER BY indexrelid) -- as PostgreSQL checks them
   FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid

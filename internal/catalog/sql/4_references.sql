@@ -8,11 +8,15 @@ CREATE FUNCTION pg_sluice.mute(constraint_oid oid, muted boolean) RETURNS void L
   UPDATE pg_class c SET relname = relname FROM pg_constraint k WHERE k.oid = constraint_oid AND c.oid IN (conrelid, confrelid);
 $$;
 
+CREATE FUNCTION pg_sluice.is_tidy() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER RETURN (SELECT NOT strays FROM sluice.layout);
+
 -- Gives a foreign key these triggers in place of those that it has. With none, PostgreSQL checks it again.
+-- One that is called early only lends its condition to PostgreSQL's own check of a deletion.
 CREATE FUNCTION sluice.watch_reference(child regclass, name name, id text, triggers jsonb, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica SET standard_conforming_strings = on AS $$
 DECLARE
   k pg_constraint;
+  early pg_trigger;
 BEGIN
   PERFORM sluice.authorize(token);
   SELECT * INTO STRICT k FROM pg_constraint WHERE conrelid = child AND conname = name;
@@ -20,6 +24,12 @@ BEGIN
   PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgconstraint = k.oid AND tgfoid = 'pg_sluice.watch'::regproc;
   PERFORM pg_sluice.add_trigger(CASE WHEN "OnParent" THEN k.confrelid ELSE k.conrelid END, id, "Name", "Event", "Condition", "Later", k.oid, false)
     FROM jsonb_to_recordset(nullif(triggers, 'null')) AS t ("OnParent" boolean, "Name" text, "Event" text, "Condition" text, "Later" text);
+  PERFORM pg_sluice.mute(k.oid, false);
+  SELECT * INTO early FROM pg_trigger WHERE tgconstraint = k.oid AND tgname = format('Key_sluice_%s_early', id);
+  IF FOUND THEN
+    PERFORM pg_sluice.drop_trigger(early.oid);
+    UPDATE pg_trigger SET tgqual = early.tgqual WHERE tgconstraint = k.oid AND tgfoid < 16384 AND tgtype = early.tgtype;
+  END IF;
   PERFORM pg_sluice.keep_suspended(k.oid), pg_sluice.mute(k.oid, id <> ''), sluice.make_runners();
 END $$;
 
@@ -115,7 +125,7 @@ BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('Name', conname, 'Columns', sluice.column_names(target, conkey),
       'Parent', confrelid::bigint, 'ParentColumns', sluice.column_names(confrelid, confkey), 'OnUpdate', confupdtype,
       'OnDelete', confdeltype, 'Sets', sluice.column_names(target, confdelsetcols),
-      'Place', (SELECT count(*) FROM pg_constraint WHERE conrelid = target AND contype = 'f' AND oid < k.oid),
+      'OID', k.oid::bigint, 'Place', (SELECT count(*) FROM pg_constraint WHERE conrelid = target AND contype = 'f' AND oid < k.oid),
       'Deferrable', nullif(condeferrable, false), 'Deferred', nullif(condeferred, false), 'NotValid', nullif(NOT convalidated, false),
       'Inherited', nullif(conparentid <> 0, false), 'MatchFull', nullif(confmatchtype = 'f', false),
       'Unenforced', nullif(to_jsonb(k) -> 'conenforced' = 'false', false),

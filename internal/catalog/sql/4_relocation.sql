@@ -24,7 +24,7 @@ BEGIN
 END $$;
 
 -- The condition of a table's first trigger. It notes a row that has to leave, and is true unless an eviction is queued already.
-CREATE FUNCTION pg_sluice.leaves(target oid, place tid, image bytea, old_key anyelement, new_key anyelement) RETURNS boolean LANGUAGE plpgsql
+CREATE FUNCTION pg_sluice.leaves(target oid, place tid, old_image bytea, image bytea, old_key anyelement, new_key anyelement) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
@@ -36,7 +36,9 @@ BEGIN
     RETURN false;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  IF strpos(stack, :RELOCATION_MARK) = 0 AND strpos(sluice.backend_query(), :RELOCATION_MARK) = 0 THEN
+  -- A step that is read through a cursor is in neither text.
+  IF strpos(stack, :RELOCATION_MARK) = 0 AND strpos(sluice.backend_query(), :RELOCATION_MARK) = 0
+    AND sluice.backend_setting('sluice.relocating', true) IS DISTINCT FROM 'on' THEN
     PERFORM sluice.reject_misplaced((SELECT relname FROM pg_class WHERE oid = target));
   END IF;
   IF pg_sluice.round() IS NULL THEN
@@ -44,7 +46,7 @@ BEGIN
   END IF;
   first := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() AND guards);
   INSERT INTO sluice.key_notes (xid, round, guards, noted, key, owner, shown, subject)
-    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[place::text, sluice.key_hash(old_key)::text]);
+    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[place::text, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
   RETURN first;
 END $$;
 
@@ -81,30 +83,46 @@ BEGIN
     JOIN pg_class c ON c.oid = key JOIN pg_namespace n ON n.oid = relnamespace ORDER BY min;
 END $$;
 
--- Returns one table's, with the hashes of their old and new keys. Spelling is SQL for the text of a row r. Nulls say that there is no more room.
-CREATE FUNCTION sluice.take_evicted(name text, spelling text, room bigint, token bytea) RETURNS TABLE (old_hash text, new_hash bigint, line text)
+-- Spelling is SQL for a text of a row r.
+CREATE FUNCTION pg_sluice.spell_rows(target regclass, images bytea[], spelling text, token bytea) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  sample CONSTANT text := (SELECT 'NULL::' || reltype::regtype FROM pg_class WHERE oid = target);
+BEGIN
+  EXECUTE format('SELECT sluice.offer_rows(0, ARRAY(SELECT pg_sluice.imaged_row(image, %s) FROM unnest($1) image), $2)', sample) USING images, token;
+  RETURN pg_sluice.as_owner(target, format('SELECT ARRAY(SELECT pg_catalog.concat(%s) FROM (SELECT sluice.offered_rows(0, %s)) AS offered (r))', spelling, sample),
+    NULL, 'pg_catalog, pg_temp');
+END $$;
+
+-- Returns one table's in their order, with the hashes of their old and new keys, and their unique values unless that spelling is empty.
+-- Nulls say that there is no more room.
+CREATE FUNCTION sluice.take_evicted(name text, spelling text, unique_spelling text, room bigint, token bytea)
+  RETURNS TABLE (old_hash text, new_hash bigint, line text, old_values text, new_values text)
   LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' AS $$
 DECLARE
   target CONSTANT regclass := name;
-  sample CONSTANT text := (SELECT 'NULL::' || reltype::regtype FROM pg_class WHERE oid = target);
   batch record;
   lines text[];
+  olds text[];
+  news text[];
 BEGIN
   PERFORM sluice.authorize(token);
   FOR batch IN WITH taken AS (
       DELETE FROM sluice.key_notes WHERE xid = pg_current_xact_id() AND round = pg_sluice.evicted() AND (key = target::oid::text) IS NOT FALSE RETURNING *)
-    SELECT array_agg(subject[2]) AS sources, array_agg(owner) AS owners, array_agg(decode(shown, 'base64')) AS images
-    FROM (SELECT *, row_number() OVER () / 200 AS part FROM taken WHERE key IS NOT NULL) numbered GROUP BY part
+    SELECT array_agg(subject[2] ORDER BY n) AS sources, array_agg(owner ORDER BY n) AS owners,
+      array_agg(decode(shown, 'base64') ORDER BY n) AS images, array_agg(decode(subject[3], 'base64') ORDER BY n) AS old_images
+    FROM (SELECT *, row_number() OVER (ORDER BY noted) AS n FROM taken WHERE key IS NOT NULL) numbered GROUP BY n / 200 ORDER BY n / 200
   LOOP
-    EXECUTE format('SELECT sluice.offer_rows(0, ARRAY(SELECT pg_sluice.imaged_row(image, %s) FROM unnest($1) image), $2)', sample) USING batch.images, token;
-    lines := pg_sluice.as_owner(target, format('SELECT ARRAY(SELECT pg_catalog.concat(%s) FROM (SELECT sluice.offered_rows(0, %s)) AS offered (r))', spelling, sample),
-      NULL, 'pg_catalog, pg_temp');
+    lines := pg_sluice.spell_rows(target, batch.images, spelling, token);
+    IF unique_spelling <> '' THEN
+      olds := pg_sluice.spell_rows(target, batch.old_images, unique_spelling, token);
+      news := pg_sluice.spell_rows(target, batch.images, unique_spelling, token);
+    END IF;
     room := room - (SELECT sum(octet_length(l)) FROM unnest(lines) l);
     IF room < 0 THEN
       RETURN NEXT;
       RETURN;
     END IF;
-    RETURN QUERY SELECT * FROM unnest(batch.sources, batch.owners, lines);
+    RETURN QUERY SELECT * FROM unnest(batch.sources, batch.owners, lines, olds, news);
   END LOOP;
 END $$;
 
@@ -185,7 +203,7 @@ BEGIN
       SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19) AS unnamed
       FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r' WHERE relation = ANY (touched)
     ), wanted AS (
-      SELECT relation, concat_ws(' ', ' sluice leaves', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
+      SELECT relation, concat_ws(' ', ' sluice leaves from', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
       UNION ALL SELECT relation, concat_ws(' ', ' sluice arrives', r.oid, tgconstrindid, tgdeferrable, tginitdeferred)::name, NULL, NULL, NULL, r
       FROM leaves JOIN pg_trigger r ON tgrelid = relation AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
     ), present AS (
@@ -201,7 +219,7 @@ BEGIN
     ELSE
       PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, CASE WHEN t.unnamed THEN 'UPDATE' ELSE format('UPDATE OF %I', t.attname) END,
         format('CASE WHEN pg_catalog.record_image_ne(ROW(OLD.%I), ROW(NEW.%1$I))
-          THEN pg_sluice.leaves(NEW.tableoid, NEW.ctid, pg_sluice.row_image(NEW.*), %2$s(OLD.%1$I), %2$s(NEW.%1$I)) END',
+          THEN pg_sluice.leaves(NEW.tableoid, NEW.ctid, pg_sluice.row_image(OLD.*), pg_sluice.row_image(NEW.*), %2$s(OLD.%1$I), %2$s(NEW.%1$I)) END',
           t.attname, CASE WHEN (sluice.base_type(t.atttypid, -1)).is_enum THEN 'sluice.enum_label' END), NULL);
     END IF;
   END LOOP;

@@ -90,7 +90,9 @@ BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('Name', relname, 'Primary', indisprimary, 'Columns', columns,
       'Uses', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
         AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR concat(indexprs, indpred) ~ format(':varattno (0|%s) ', attnum))),
-      'Exact', NOT indisexclusion AND indisvalid AND indimmediate AND indpred IS NULL AND cardinality(columns) = indnkeyatts)
+      -- For a split's strays, a global key's index passes for a deferrable one.
+      'Exact', NOT indisexclusion AND indisvalid AND indpred IS NULL AND cardinality(columns) = indnkeyatts
+        AND (indimmediate OR NOT EXISTS (SELECT FROM pg_constraint WHERE (conrelid, conindid) = (target, indexrelid) AND contype <> 'f' AND condeferrable)))
     ORDER BY NOT indisprimary, relname)
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid, LATERAL (
     SELECT array_agg(attname ORDER BY n) AS columns FROM generate_series(0, indnkeyatts - 1) n

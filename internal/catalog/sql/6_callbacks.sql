@@ -178,8 +178,10 @@ DECLARE
   unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean)
     || set_config('backtrace_functions', concat_ws(',', given ->> 'Told', encode(convert_to(role, 'UTF8'), 'hex'),
       greatest(0, (given -> 'Triggers')::integer - sluice.backend_trigger_depth())), true);
+  relocates CONSTANT boolean := strpos(given ->> 'SQL', :RELOCATION_MARK) > 0;
   result json;
 BEGIN
+  unused := CASE WHEN relocates THEN set_config('sluice.relocating', 'on', true) END;
   FOR i IN 1 .. cardinality(types) LOOP
     names[i] := format_type(types[i], -1);
   END LOOP;
@@ -187,7 +189,7 @@ BEGIN
     USING role, format(given ->> 'SQL', VARIADIC names), decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
       (given -> 'Room')::bigint;
   unused := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
-  unused := set_config('backtrace_functions', told, true);
+  unused := set_config('backtrace_functions', told, true) || CASE WHEN relocates THEN set_config('sluice.relocating', '', true) END;
   IF given ? 'Prepares' THEN
     SELECT json_build_object('Parameters', parameter_types::oid[]::bigint[]) INTO result FROM pg_prepared_statement() WHERE name = given ->> 'Prepares';
     EXECUTE format('DEALLOCATE %I', given ->> 'Prepares');

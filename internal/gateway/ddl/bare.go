@@ -24,6 +24,8 @@ func (c *change) runBare() error {
 	case *pg.Node_ReindexStmt:
 		if err = c.runOn(c.all()); err != nil && hasOption(n.ReindexStmt.Params, "concurrently") {
 			c.clearAfter(err, 0)
+		} else if err == nil {
+			return c.publishRebuilt()
 		}
 	default:
 		err = c.runOn(c.all())

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -13,7 +14,7 @@ import (
 )
 
 // newWatches returns what gives each foreign key the triggers that it needs.
-func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement) {
+func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement, err error) {
 	for _, r := range cat.Relations() {
 		for _, k := range r.ForeignKeys {
 			switch x := r.CrossingOf(k.Name); {
@@ -24,7 +25,16 @@ func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement) {
 			}
 		}
 	}
-	return statements
+	for _, id := range slices.Sorted(maps.Keys(cat.TableKeys())) {
+		if k := cat.TableKeys()[id]; k.Built && k.Outdated {
+			s, err := globalkey.Rewatch(k)
+			if err != nil {
+				return nil, err
+			}
+			statements = append(statements, s)
+		}
+	}
+	return statements, nil
 }
 
 // crosses reports whether a constraint that the statement adds is a foreign key across shards.
@@ -83,13 +93,12 @@ func (c *change) alterCrossings() (err error) {
 		return err
 	}
 	now := c.after.RelationByOID(child.OID)
-	for _, k := range now.ForeignKeys {
-		isNew := !slices.ContainsFunc(child.ForeignKeys, func(old catalog.ForeignKey) bool { return old.Name == k.Name })
-		if k.NotValid && slices.ContainsFunc(added, func(key *pg.Constraint) bool {
-			return key.Conname == k.Name || key.Conname == "" && isNew && slices.Equal(tree.Strings(key.FkAttrs), k.Columns)
-		}) {
-			names = append(names, k.Name)
+	for _, key := range added {
+		name := c.nameOfAdded(now, key, names)
+		if name == "" {
+			return errKeyChanged
 		}
+		names = append(names, name)
 	}
 	for _, name := range names {
 		if err := c.validate(now, name, recent); err != nil {
@@ -103,6 +112,25 @@ func (c *change) alterCrossings() (err error) {
 		return err
 	}
 	return c.do(c.others(), c.copies()...)
+}
+
+// nameOfAdded returns the name that a key of the statement has got, other than those found already, or "".
+// An unnamed key may get the name of one that the statement drops, so it is the newest that fits.
+func (c *change) nameOfAdded(child *catalog.Relation, key *pg.Constraint, found []string) (name string) {
+	if key.Conname != "" {
+		return key.Conname
+	}
+	parent, newest := c.relation(key.Pktable), -1
+	for _, k := range child.ForeignKeys {
+		named := slices.ContainsFunc(c.commands(pg.AlterTableType_AT_AddConstraint), func(cmd *pg.AlterTableCmd) bool {
+			return cmd.Def.GetConstraint().GetConname() == k.Name
+		})
+		fits := k.NotValid && parent != nil && k.Parent == parent.OID && slices.Equal(tree.Strings(key.FkAttrs), k.Columns)
+		if fits && !named && k.Place > newest && !slices.Contains(found, k.Name) {
+			name, newest = k.Name, k.Place
+		}
+	}
+	return name
 }
 
 func (c *change) trustKeys(child *catalog.Relation, names []string) error {

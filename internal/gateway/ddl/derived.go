@@ -31,9 +31,10 @@ func asStatements(remakings []remaking) (statements []shardwire.Statement) {
 func (c *change) keepDerived() error {
 	for round := range derivingRounds {
 		code := append(newBodies(c.after), newCues(c.after)...)
-		statements := append(asStatements(code), newWatches(c.after)...)
-		if statements == nil {
-			return nil
+		watches, err := newWatches(c.after)
+		statements := append(asStatements(code), watches...)
+		if statements == nil || err != nil {
+			return err
 		}
 		if code != nil || round > 0 {
 			c.narrow, c.scope, c.remade = false, "any", append(c.remade, code...)

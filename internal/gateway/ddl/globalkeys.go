@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
@@ -36,7 +38,7 @@ func (c *change) keepGlobalKeys() error {
 		switch k, old := is[id], was[id].GlobalKey; {
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
-		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
+		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.reindexes(k):
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		}
 	}
@@ -76,6 +78,41 @@ func (c *change) rewrote(r *catalog.Relation) bool {
 func (c *change) mayHaveRewritten(r *catalog.Relation) bool {
 	old := c.before.RelationByOID(r.OID)
 	return c.rewrote(r) || c.Tree.GetAlterTableStmt() != nil && old != nil && old.Storage != r.Storage
+}
+
+// reindexes reports whether the statement is a REINDEX that covers k, and may keep its writers out.
+func (c *change) reindexes(k catalog.TableKey) bool {
+	s := c.Tree.GetReindexStmt()
+	if s == nil || hasOption(s.Params, "concurrently") || k.Filling {
+		return false
+	}
+	switch s.Kind {
+	case pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
+		return s.Name == k.Table.Schema
+	case pg.ReindexObjectType_REINDEX_OBJECT_DATABASE:
+		return true
+	case pg.ReindexObjectType_REINDEX_OBJECT_SYSTEM:
+		return false
+	}
+	for r := k.Table; r != nil; r = c.after.RelationByOID(r.Parent) {
+		inSchema := s.Relation.Schemaname == r.Schema || s.Relation.Schemaname == "" && slices.Contains(c.Path, r.Schema)
+		named := r.GlobalKey(s.Relation.Relname)
+		if table := c.relation(s.Relation); table != nil && table.OID == r.OID || inSchema && named != nil && (r != k.Table || named.ID == k.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// publishRebuilt is publish for a REINDEX. The shards' own indexes are new, and the entries follow.
+func (c *change) publishRebuilt() error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(c.after.TableKeys())), c.reindexes) {
+		return c.publish()
+	}
+	return c.conclude(func(own *change) error {
+		own.Path = c.Path
+		return own.raiseVersion()
+	})
 }
 
 // relabels reports whether the statement has renamed a value of an enum in k, whose entries go by the labels.

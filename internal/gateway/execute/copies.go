@@ -33,7 +33,7 @@ func (d everyCopy) add(e *execution, step *physical.Step, results pgwire.Formats
 		return nil, err
 	}
 	parts := e.newParts(nil)
-	c := &copies{parts: parts, compared: d.Compared}
+	c := &copies{parts: parts, compared: d.Compared, notices: e.copiesNotices()}
 	for i, t := range e.run.resolve(&step.Route) {
 		e.supply(step, e.tables, t.shard)
 		// Writers of a reference table queue on shard 0, so that they do not deadlock across shards.
@@ -60,7 +60,11 @@ type copies struct {
 	// rest are the parts that wait until shard 0 has finished, and scans are those of the Comparison.
 	rest, scans []txn.Statement
 	compared    *physical.Comparison
-	ended       bool
+	// others, once shard 0 has finished, are the remaining parts, with the sum of each.
+	others  *partSet
+	sums    []uint64
+	notices *copiesNotices
+	ended   bool
 	// sum covers the rows that shard 0 wrote, in whatever order.
 	sum    uint64
 	out    []byte
@@ -75,35 +79,29 @@ func (c *copies) Next() ([]byte, error) {
 	if c.ended {
 		return nil, nil
 	}
-	for {
-		messages, err := p.read(p.from)
-		if err != nil {
+	var err error
+	for c.others == nil && err == nil {
+		var messages []byte
+		if messages, err = p.read(p.from); err != nil {
 			return nil, err
 		}
 		if messages == nil {
-			break
-		}
-		if messages = c.take(messages, &c.sum); len(messages) > 0 {
+			err = c.startOthers()
+		} else if messages = c.take(messages, &c.sum); len(messages) > 0 {
+			c.notices.remember(messages)
 			return messages, nil
 		}
 	}
-	c.ended = true
-	r, others := p.run, partSet{run: p.run, from: p.from + 1, to: p.to}
-	var err error
-	if c.rest != nil {
-		if err = r.endBatch(); err == nil {
-			r.queue(c.rest...)
-			others.from, others.to = 0, len(c.rest)
-			err = r.send(txn.Batch{More: p.more || c.scans != nil})
-		}
-	}
-	sums := make([]uint64, others.to)
+	r, others, sums := p.run, c.others, c.sums
 	for part := 0; err == nil && part >= 0; {
 		var messages []byte
 		if messages, part, err = others.any(); messages != nil {
-			c.take(messages, &sums[part])
+			if notices := c.notices.ofOwnRows(c.take(messages, &sums[part])); notices != nil && err == nil {
+				return notices, nil
+			}
 		}
 	}
+	c.ended = true
 	if errors.Is(err, txn.ErrStaleSchema) {
 		return nil, txn.RestartOutdated()
 	}
@@ -118,6 +116,20 @@ func (c *copies) Next() ([]byte, error) {
 		return nil, err
 	}
 	return nil, r.compareScans(c.compared, c.scans, p.more)
+}
+
+func (c *copies) startOthers() (err error) {
+	p, r := c.parts, c.parts.run
+	c.others = &partSet{run: r, from: p.from + 1, to: p.to}
+	if c.rest != nil {
+		if err = r.endBatch(); err == nil {
+			r.queue(c.rest...)
+			c.others.from, c.others.to = 0, len(c.rest)
+			err = r.send(txn.Batch{More: p.more || c.scans != nil})
+		}
+	}
+	c.sums = make([]uint64, c.others.to)
+	return err
 }
 
 // difference returns the error for copies that differ, which may be for a concurrent commit.

@@ -87,11 +87,13 @@ type Env struct {
 	sessionSettings shardwire.Settings
 	// near is one more than the shard last used alone, or zero.
 	near int
+	// strayedAt is the number of shards at which a moving row of the session last may have met a stray.
+	strayedAt *int
 }
 
 // NewEnv returns the Env of a session whose transactions run in t.
 func NewEnv(t *txn.Txn, role string, host Host) Env {
-	return Env{txn: onShards{t}, nesting: t, Role: role, Host: host}
+	return Env{txn: onShards{t}, nesting: t, Role: role, Host: host, strayedAt: new(int)}
 }
 
 // anyShard picks a shard for work that any can do: the last one used, where the transaction may already be.

@@ -34,7 +34,9 @@ type keyWrites struct {
 	midway bool
 	// relocating says that the statement may move rows to other shards.
 	relocating bool
-	result     checked
+	// movesAmongStrays says that it does so without waiting for a split's deletion.
+	movesAmongStrays bool
+	result           checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error
 }
@@ -49,6 +51,10 @@ func (r *Run) watchKeys() *keyWrites {
 
 func (r *Run) newKeyWrites() *keyWrites {
 	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
+	w.checker.Written = w.takeShards
+	if q := r.query(); q != nil {
+		w.checker.Target = q.Target
+	}
 	w.checker.Carrier = relocate.Carrier{Catalog: r.env.Catalog, Run: func(parts []txn.Statement) ([][]byte, error) {
 		w.acting = true
 		return r.sendSequel(parts)
@@ -96,27 +102,31 @@ func (r *Run) checkGlobalKeys() error {
 	return err
 }
 
-// updateEntries goes on for as long as the actions of foreign keys write more rows.
+// updateEntries deals with what the statement has written so far.
 func (r *Run) updateEntries() error {
-	if w := r.keyWrites; w.relocating && len(w.shards) > 0 {
+	w := r.keyWrites
+	if len(w.shards) == 0 {
+		return nil
+	}
+	if w.relocating {
 		if err := w.checker.Carrier.Carry(slices.Clone(w.shards)); err != nil {
 			return err
 		}
 	}
-	for w := r.keyWrites; len(w.shards) > 0; {
-		shards := w.shards
-		w.shards = nil
-		if err := w.checker.Check(shards); err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.checker.Check(w.takeShards())
+}
+
+func (w *keyWrites) takeShards() (shards []int) {
+	shards, w.shards = w.shards, nil
+	return shards
 }
 
 // blameStrays doubts a duplicate that a row has met on its way to the other half of a split, whose old rows are still here.
+// The session's next such statement waits until those are deleted, and so finds only true ones.
 func (r *Run) blameStrays(err error) error {
 	e, ok := errors.AsType[*sqlerr.Error](err)
-	if ok && r.keyWrites.relocating && len(r.env.Catalog.Halves) > 0 && (e.Code == "23505" || e.Code == "23P01") {
+	if ok && r.keyWrites.movesAmongStrays && (e.Code == "23505" || e.Code == "23P01") {
+		*r.env.strayedAt = r.env.Catalog.Shards
 		return txn.Restart("a new shard key may have met a row that a split has yet to delete")
 	}
 	return err

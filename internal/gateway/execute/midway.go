@@ -52,12 +52,14 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	}
 	// The statement's own checker may be in the middle of an action, whose triggers these are.
 	side := &Run{x: r.x, session: r.session, env: r.env, times: c.batch.Times}
+	side.env.txn, side.env.depth = callingTxn{c.transaction, side}, r.env.depth+1
 	side.keyWrites = side.newKeyWrites()
 	side.keyWrites.shards, side.keyWrites.deferring = shards, r.keyWrites.deferring
 	side.keyWrites.checker.TakeOver(&r.keyWrites.checker)
 	if err := side.updateEntries(); err != nil {
 		return err
 	}
+	r.keyWrites.byCode.Add(side.keyWrites.byCode)
 	return c.kept.notices.add(side.keyWrites.checker.Notices)
 }
 

@@ -12,8 +12,16 @@ import (
 
 // sift spares a part of q the wait for a split's deletion, if it can be kept from the other half's rows. It reports whether it changed the text.
 func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
+	if !r.mayHaveStrays(t.shard) || q == nil { // COPY FROM has no query
+		return false
+	}
+	if w := r.keyWrites; w != nil && w.relocating && s.Changes() {
+		if *r.env.strayedAt == r.env.Catalog.Shards {
+			return false
+		}
+		w.movesAmongStrays = true
+	}
 	switch {
-	case !r.mayHaveStrays(t.shard) || q == nil: // COPY FROM has no query
 	case q.AvoidsStrays(t.shard):
 		s.Access.Care |= shardwire.Sifted
 	case !t.keys.All && !t.shared && (t.keys.Hashes != nil || !q.Access.Keys.All):

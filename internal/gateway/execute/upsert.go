@@ -43,17 +43,21 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 	}
 	met, ranges := meeting.Owners, r.env.Catalog.Ranges
 	if !slices.EqualFunc(met, own, func(a, b uint64) bool { return ranges.Shard(a) == ranges.Shard(b) }) {
-		r.keyWrites.misplaced = misplacement(u, meeting.Chained, len(own))
+		if u.Bound != "" {
+			return nil, false, sqlerr.Unsupported("Look for the row first, and update it.",
+				"ON CONFLICT has met a row of another shard, where trigger %s cannot fire", u.Bound)
+		}
+		r.keyWrites.misplaced = r.keyWrites.misplacement(u, meeting)
 	}
 	return met, !meeting.Stored, nil
 }
 
 // misplacement explains why a row that was sent to meet another would be stored on that one's shard.
-func misplacement(u *physical.Upsert, chained bool, rows int) error {
+func (w *keyWrites) misplacement(u *physical.Upsert, m globalkey.Meeting) error {
 	switch {
-	case u.Moves:
+	case u.Moves && !w.relocating:
 		return sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row to another shard")
-	case chained && u.Skips, rows > 1 && u.Frees:
+	case m.Chained && u.Skips, m.Repeated && u.Frees:
 		return sqlerr.Unsupported("Insert one row at a time.", "across shards, whether a row of this INSERT conflicts cannot depend on what becomes of an earlier one")
 	}
 	return txn.Restart("a concurrent transaction has removed the row in conflict")

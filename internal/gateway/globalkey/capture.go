@@ -25,6 +25,17 @@ var firedRows = map[string]string{"new": "($1)", "old": "($2)"}
 // Watch returns the statement that starts a key anew on a shard, with no entries, and has all later writes noted.
 // Its result is the size of the table there.
 func Watch(k catalog.TableKey) (shardwire.Statement, error) {
+	triggers, err := allTriggersOf(k)
+	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), EntryColumns(k)), err
+}
+
+// Rewatch returns the statement that replaces a key's triggers, and keeps its entries.
+func Rewatch(k catalog.TableKey) (shardwire.Statement, error) {
+	triggers, err := allTriggersOf(k)
+	return catalog.Privileged("set_key_triggers", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers)), err
+}
+
+func allTriggersOf(k catalog.TableKey) ([]trigger, error) {
 	triggers, err := triggersOf(k, "old", "new")
 	if err == nil && k.Deferrable {
 		var later []trigger
@@ -39,8 +50,7 @@ func Watch(k catalog.TableKey) (shardwire.Statement, error) {
 		// It never fires, so Later only serves to mark it.
 		triggers = append(triggers, trigger{Name: "filling", Event: "update", Condition: is.note(k, 0), Later: "filling"})
 	}
-	triggers = append(triggers, trigger{Name: "truncate", Event: "truncate"})
-	return catalog.Privileged("watch_key", k.Table.QualifiedName(), k.ID, k.Name, asJSON(triggers), EntryColumns(k)), err
+	return append(triggers, trigger{Name: "truncate", Event: "truncate"}), err
 }
 
 func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
@@ -53,14 +63,20 @@ func triggersOf(k catalog.TableKey, oldRow, newRow string) ([]trigger, error) {
 		return nil, err
 	}
 	was.shown = "NULL"
-	releases, inserts := was.note(k, -1), is.note(k, 1)
-	is.updated = true
-	claims := is.note(k, 1)
+	deletes, inserts, going := was.note(k, -1), is.note(k, 1), "true"
+	if !slices.ContainsFunc(k.Parts, func(p catalog.KeyPart) bool { return p.Range != "" }) {
+		going = "(" + was.note(k, int(doomed)) + ") IS NOT TRUE"
+	}
+	if is.updated = true; !k.Deferrable {
+		was.place, is.place = rowPlace, rowPlace
+	}
+	releases, claims := was.note(k, -1), is.note(k, 1)
 	changes := fmt.Sprintf("(%s, %s, %s) IS DISTINCT FROM (%s, %s, %s)", was.value, was.shardKey, was.ranges, is.value, is.shardKey, is.ranges)
 	return []trigger{
 		{Name: "insert", Event: "insert", Condition: inserts, guard: "true"},
-		{Name: "update", Event: "update", Condition: fmt.Sprintf("CASE WHEN %s THEN %s OR %s END", changes, releases, claims), guard: changes},
-		{Name: "delete", Event: "delete", Condition: releases, guard: "true"},
+		{Name: "updates", Event: "update", Condition: fmt.Sprintf("CASE WHEN %s THEN %s OR %s END", changes, releases, claims),
+			guard: fmt.Sprintf("CASE WHEN %s THEN %s END", changes, going)},
+		{Name: "delete", Event: "delete", Condition: deletes, guard: going},
 	}, nil
 }
 
@@ -111,12 +127,17 @@ type capture struct {
 	ranges string
 	// updated says that the row may be about to leave its shard.
 	updated bool
+	// place, if set, follows the key's id.
+	place string
 }
+
+// rowPlace is what the notes of one updated row have in common.
+const rowPlace = " || new.tableoid::text || new.ctid::text"
 
 // note returns the call that adds change to the number of rows with the value.
 func (c capture) note(k catalog.TableKey, change int) string {
 	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN pg_sluice.note(%s, %d, %[1]s, %[4]s, %s, %s, %t) END",
-		c.value, sqltext.Literal(k.ID), change, c.shardKey, c.shown, c.ranges, c.updated)
+		c.value, sqltext.Literal(k.ID)+c.place, change, c.shardKey, c.shown, c.ranges, c.updated)
 }
 
 func captureOf(k catalog.TableKey, row string) (c capture, err error) {

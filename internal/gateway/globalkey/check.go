@@ -7,7 +7,8 @@
 //  1. Hidden triggers note each value that a row gets or loses, on the row's shard (capture.go, references.go).
 //     For a deferred constraint they do so when PostgreSQL would check it.
 //  2. When the statement has run, a Checker takes the notes. It deletes and inserts
-//     the entries (entries.go), and runs the checks and actions of foreign keys (enforce.go).
+//     the entries (entries.go), if the rows could have changed one after another (handover.go).
+//     It runs the checks and actions of foreign keys (enforce.go) in PostgreSQL's order (agenda.go).
 //  3. A shard refuses to commit a transaction that still has a note.
 //
 // Entries also tell where a row is (lookup.go, upsert.go).
@@ -16,7 +17,7 @@
 package globalkey
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -29,7 +30,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// MaxHeld is how many bytes of notes a statement may have to keep for the actions of foreign keys.
+// MaxHeld is how many bytes of notes a statement may have to keep for the actions of foreign keys, and again for unique values that change hands.
 const MaxHeld = 64 << 20
 
 // Checker ends the statements that may have changed such keys.
@@ -39,6 +40,10 @@ type Checker struct {
 	Run func([]txn.Statement) ([][]byte, error)
 	// Plan returns the Effect and Access of a write, but for its keys. Only actions need it.
 	Plan func(sql string) (shardwire.Statement, error)
+	// Written returns the shards that actions have written on since it was last called.
+	Written func() []int
+	// Target, if known, is the table that the statement writes itself.
+	Target catalog.Change
 	// Carrier is for the actions that change shard keys.
 	Carrier relocate.Carrier
 	// Strays, unless nil, reports whether a shard may have rows that a split has given to another.
@@ -50,18 +55,18 @@ type Checker struct {
 
 	// sources are the shards whose notes are being checked.
 	sources []int
-	// reserved has the entries that Meet has made ahead of their rows.
-	reserved map[Value]note
-	// met has the values for which ON CONFLICT was sent to a row. One is a duplicate only if it has changed hands since.
-	met map[Value]uint64
+	// met has the values for which ON CONFLICT was sent to a row, and raced says that one was stored all the same.
+	met   map[Value]uint64
+	raced bool
 }
 
 // event is what a note tells. Shards give notes in this order, and know the numbers from claimed on.
 type event int
 
 const (
-	// A row has given up a value of a global key, or got one.
-	released event = iota
+	// A row has given up a value of a global key, had one for a while, or got one.
+	released event = iota - 1
+	passed
 	claimed
 	// A parent has been deleted, or given other values, under an action that changes its children.
 	deleted
@@ -71,6 +76,8 @@ const (
 	lost
 	// A child has got values.
 	refers
+	// A row has given up a value of a deferrable key, which is released only when that is checked.
+	doomed
 )
 
 type note struct {
@@ -84,7 +91,19 @@ type note struct {
 	shown []byte
 	// subject has a foreign key's values, or an exclusion constraint's ranges.
 	subject subject
-	size    int
+	// turn orders the rows of its shard, among the notes of global keys or among those of foreign keys.
+	shard int
+	turn  int64
+}
+
+func (n note) size() int {
+	size := 200 + len(n.shown)
+	for _, text := range n.subject {
+		if text != nil {
+			size += len(*text)
+		}
+	}
+	return size
 }
 
 // source is a shard that may have more notes, none of them with an earlier event than next.
@@ -94,106 +113,72 @@ type source struct {
 	next  event
 }
 
-// Check deals with the notes on some shards, or returns the violation of a key. Actions leave new notes on the shards that they write.
-//
-// It goes event by event, so the order in which shards changed their rows does not matter. Notes come in pages of 256 KiB,
-// of which it holds one for each shard. But actions, and all that follows them, wait until the last page has come: new values
-// must replace old ones all at once, and the actions' triggers must not find the shards' cursors open.
+// Check deals with the notes on some shards and with all that they set off, or returns the violation of a key.
 func (c *Checker) Check(shards []int) error {
+	a := agenda{Checker: c}
+	if err := a.collect(shards, c.Target, nil); err != nil {
+		return err
+	}
+	return a.run()
+}
+
+// collect takes the notes that a write has left. Path is that of its own rows' events; see task.
+//
+// It goes event by event. Notes come in pages of 256 KiB, of which it holds one for each shard. Actions wait until the last
+// page has come: new values must replace old ones all at once, and the actions' triggers must not find the shards' cursors open.
+func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) error {
 	sources := make([]source, len(shards))
 	for i, shard := range shards {
 		sources[i].shard = shard
 	}
-	c.sources = shards
-	var held []note
+	a.sources = shards
+	var held, kept []note
+	var values handovers
 	for len(sources) > 0 {
-		notes, left, err := c.take(sources)
+		notes, left, err := a.take(sources)
 		if err != nil {
 			return err
 		}
-		sources, held = left, append(held, notes...)
-		if held, err = c.applyDue(held, sources); err != nil {
+		var entries, references []note
+		sources = left
+		held = slices.DeleteFunc(append(held, notes...), func(n note) bool {
+			switch {
+			case n.event > earliest(sources):
+				return false
+			case n.crossing == nil:
+				entries = append(entries, n)
+			default:
+				references = append(references, n)
+			}
+			return true
+		})
+		if path == nil { // an action only repeats what its parents have done, and in no order of theirs
+			if err := values.add(entries); err != nil {
+				return err
+			}
+		}
+		if err := a.keepEntries(entries); err != nil {
 			return err
 		}
+		if references, err = a.admit(references, path != nil || kept != nil); err != nil {
+			return err
+		}
+		kept = append(kept, references...)
 	}
-	return c.cancelReserved()
+	if v, stuck := values.Stuck(); stuck {
+		return a.violation(note{Value: Value{Key: v.key}, shown: v.shown}, "")
+	}
+	a.add(kept, write, path)
+	return nil
 }
 
 // earliest returns the first event that any of the sources may yet give.
 func earliest(sources []source) event {
-	first := refers
+	first := doomed
 	for _, s := range sources {
 		first = min(first, s.next)
 	}
 	return first
-}
-
-// applyDue returns the notes that have to wait for what the sources have left.
-func (c *Checker) applyDue(notes []note, sources []source) (waiting []note, err error) {
-	last := earliest(sources)
-	if len(sources) > 0 && slices.ContainsFunc(notes, func(n note) bool { return n.event == deleted || n.event == updated }) {
-		last = min(last, claimed)
-	}
-	var entries, filling, references []note
-	size := 0
-	for _, n := range notes {
-		switch {
-		case n.event > last:
-			waiting, size = append(waiting, n), size+n.size
-		case n.event == claimed && n.Key.Filling:
-			filling = append(filling, n)
-		case n.crossing == nil:
-			entries = append(entries, n)
-		default:
-			references = append(references, n)
-		}
-	}
-	if size > MaxHeld {
-		e := sqlerr.New(sqlerr.CodeLimit, "the statement has changed too many rows that foreign keys with actions refer to across shards")
-		e.Hint = "Change fewer rows at a time."
-		return nil, e
-	}
-	if err := c.write(c.redeem(entries)); err != nil {
-		return nil, err
-	}
-	if err := c.claimAgain(filling); err != nil {
-		return nil, err
-	}
-	return waiting, c.enforceAll(references)
-}
-
-// maxSubjects is how many values one query of a foreign key takes.
-const maxSubjects = 10_000
-
-func (c *Checker) enforceAll(notes []note) error {
-	// PostgreSQL takes a table's keys by their age, which only shows in the error if several are broken.
-	order := func(a, b note) int {
-		return cmp.Or(cmp.Compare(a.event, b.event), cmp.Compare(b.depth(), a.depth()), cmp.Compare(a.crossing.Place, b.crossing.Place), cmp.Compare(a.crossing.ID, b.crossing.ID))
-	}
-	slices.SortStableFunc(notes, order)
-	for len(notes) > 0 {
-		first := notes[0]
-		var subjects []subject
-		for ; len(notes) > 0 && order(first, notes[0]) == 0 && (len(subjects) < maxSubjects || first.event == updated); notes = notes[1:] {
-			subjects = append(subjects, notes[0].subject)
-		}
-		if err := c.enforce(first.crossing, first.event, subjects); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// depth puts the action on a table before that on a table to which it refers, unless it brings new values. A shard
-// checks that key at the end of each action, where PostgreSQL would wait for them all.
-func (n note) depth() int {
-	switch {
-	case n.event == updated && n.crossing.OnUpdate == "c":
-		return -n.crossing.Depth
-	case n.event == deleted || n.event == updated:
-		return n.crossing.Depth
-	}
-	return 0
 }
 
 // take gets a page from each source that may have the earliest event. It also returns the sources that are left.
@@ -211,7 +196,7 @@ func (c *Checker) take(sources []source) (notes []note, left []source, err error
 		return nil, nil, withoutContext(err)
 	}
 	for i, messages := range pages {
-		page, more, err := c.readPage(messages)
+		page, more, err := c.readPage(parts[i].Shard, messages)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -225,13 +210,13 @@ func (c *Checker) take(sources []source) (notes []note, left []source, err error
 var errMalformed = sqlerr.New(sqlerr.CodeInternal, "a shard's notes of its keys are malformed")
 
 // readPage reads the result of sluice.take_key_notes. If there is more, the page is not empty.
-func (c *Checker) readPage(messages []byte) (page []note, more bool, err error) {
+func (c *Checker) readPage(shard int, messages []byte) (page []note, more bool, err error) {
 	rows, err := pgwire.Rows(messages)
 	if err != nil {
 		return nil, false, err
 	}
 	for i, row := range rows {
-		if len(row) != 6 {
+		if len(row) != 7 {
 			return nil, false, errMalformed
 		}
 		if row[0] == nil && i > 0 && i == len(rows)-1 {
@@ -245,7 +230,10 @@ func (c *Checker) readPage(messages []byte) (page []note, more bool, err error) 
 		if err != nil || row[5] != nil && json.Unmarshal(row[5], &n.subject) != nil {
 			return nil, false, errMalformed
 		}
-		n.event, n.shown, n.size = event(number), row[4], 200+len(row[5])
+		if n.turn, err = strconv.ParseInt(string(row[6]), 10, 64); err != nil {
+			return nil, false, errMalformed
+		}
+		n.event, n.shown, n.shard = event(number), bytes.Clone(row[4]), shard
 		page = append(page, n)
 	}
 	return page, false, nil

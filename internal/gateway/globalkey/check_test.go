@@ -33,7 +33,7 @@ type fakeShards struct {
 }
 
 func (f *fakeShards) note(shard, value int, e event) {
-	row := pgwire.AppendRow(nil, []byte("abc"), []byte(digestOf(value)), []byte(strconv.Itoa(shard)), fmt.Append(nil, e), []byte(strconv.Itoa(value)), nil)
+	row := pgwire.AppendRow(nil, []byte("abc"), []byte(digestOf(value)), []byte(strconv.Itoa(shard)), fmt.Append(nil, e), []byte(strconv.Itoa(value)), nil, fmt.Append(nil, len(f.notes[shard])))
 	f.notes[shard] = append(f.notes[shard], row)
 }
 
@@ -46,7 +46,7 @@ func (f *fakeShards) send(parts []txn.Statement) ([][]byte, error) {
 		if notes := f.notes[s.Shard]; strings.Contains(s.SQL, "take_key_notes") {
 			size := min(2, len(notes))
 			if messages[i], f.notes[s.Shard] = slices.Concat(notes[:size]...), notes[size:]; size == 2 {
-				messages[i] = pgwire.AppendRow(messages[i], nil, nil, nil, nil, nil, nil)
+				messages[i] = pgwire.AppendRow(messages[i], nil, nil, nil, nil, nil, nil, nil)
 			}
 			continue
 		}
@@ -111,10 +111,10 @@ func TestColumnsGetTheirRowsName(t *testing.T) {
 func FuzzPages(f *testing.F) {
 	var shards fakeShards
 	shards.note(0, 1, claimed)
-	f.Add(pgwire.AppendRow(shards.notes[0][0], nil, nil, nil, nil, nil, nil))
+	f.Add(pgwire.AppendRow(shards.notes[0][0], nil, nil, nil, nil, nil, nil, nil))
 	checker := Checker{Catalog: testCatalog()}
 	f.Fuzz(func(t *testing.T, messages []byte) {
-		if page, more, _ := checker.readPage(messages); more && len(page) == 0 {
+		if page, more, _ := checker.readPage(0, messages); more && len(page) == 0 {
 			t.Error("an empty page promises more")
 		}
 	})

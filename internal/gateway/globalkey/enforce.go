@@ -18,18 +18,13 @@ import (
 //
 // A value breaks the key only if a child has it and no parent does, when it is checked. So a note may be outdated.
 
-// enforce deals with notes of one event of one key.
-func (c *Checker) enforce(x *catalog.Crossing, e event, subjects []subject) error {
+// check returns the violation of a key, if one of these subjects of an event breaks it.
+func (c *Checker) check(x *catalog.Crossing, e event, subjects []subject) error {
 	of := x.To
 	if e == refers {
 		of = x.From
 	}
 	parents, children := search{cat: c.Catalog, in: x.To, of: of, subjects: subjects}, search{cat: c.Catalog, in: x.From, of: of, subjects: subjects}
-	if e == deleted || e == updated {
-		if err := c.act(x, e, children); err != nil || x.OnDelete != "d" && x.OnUpdate != "d" {
-			return err
-		} // the default may be the very value that has gone
-	}
 	tests := []func([]int) ([]int, error){
 		func(among []int) ([]int, error) { return c.withChildren(children, among) },
 		func(among []int) ([]int, error) { return c.withoutParent(x, parents, among) },
@@ -48,6 +43,14 @@ func (c *Checker) enforce(x *catalog.Crossing, e event, subjects []subject) erro
 		}
 	}
 	return c.orphaned(x, e, subjects[broken[0]])
+}
+
+// contested returns the positions of the subjects that may break a key now. An action that makes another break it leaves a note of its own.
+func (c *Checker) contested(x *catalog.Crossing, e event, subjects []subject) ([]int, error) {
+	if e == refers {
+		return c.withoutParent(x, search{cat: c.Catalog, in: x.To, of: x.From, subjects: subjects}, positionsOf(subjects))
+	}
+	return c.look(search{cat: c.Catalog, in: x.From, of: x.To, subjects: subjects}, positionsOf(subjects))
 }
 
 func positionsOf(subjects []subject) []int {
@@ -261,7 +264,8 @@ func (c *Checker) keyOn(side catalog.KeySide) (catalog.TableKey, []int) {
 }
 
 // act carries out a key's action.
-func (c *Checker) act(x *catalog.Crossing, e event, s search) error {
+func (c *Checker) act(x *catalog.Crossing, e event, subjects []subject) error {
+	s := search{cat: c.Catalog, in: x.From, of: x.To, subjects: subjects}
 	columns, sets := s.assignments(x, e)
 	key := x.From.ShardKey()
 	relocates := key >= 0 && slices.Contains(columns, x.Columns[key])
@@ -293,9 +297,12 @@ func (c *Checker) act(x *catalog.Crossing, e event, s search) error {
 		_, err = c.ask(s, to, like, action)
 		return err
 	}
-	like.Access.Keys = anyKey
+	// A new shard key is stored on the old shard first, where it must not meet a stray.
+	like.Access.Keys, like.Access.Care = anyKey, like.Access.Care&^shardwire.Sifted
 	if _, err = c.ask(s, to, like, func(match string) string { return relocate.Allow(action(match)) }); err != nil {
 		return err
 	}
-	return c.Carrier.Carry(slices.Sorted(maps.Keys(to)))
+	carrier := c.Carrier
+	carrier.Follows = true
+	return carrier.Carry(slices.Sorted(maps.Keys(to)))
 }

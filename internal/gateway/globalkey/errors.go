@@ -30,7 +30,7 @@ func (c *Checker) explain(err error, notes []note) error {
 		if n.event != claimed || !strings.HasSuffix(e.TableName, n.Key.ID) || !strings.Contains(e.Detail, n.label()) {
 			continue
 		}
-		if _, met := c.met[n.Value]; met {
+		if c.raced {
 			return txn.Restart("a concurrent transaction has replaced the row in conflict")
 		}
 		*e = *c.violation(n, e.Detail) // the transaction knows the error that wraps e

@@ -60,7 +60,7 @@ func (c *Checker) claimAgain(notes []note) error {
 			return c.violation(n, "")
 		}
 	}
-	stored, err := c.insertMissing(distinct)
+	stored, err := c.insertMissing(distinct, true)
 	for _, n := range distinct {
 		if owner, exists := stored[n.Value]; exists && formatOwner(owner) != n.owner {
 			return c.violation(n, "")

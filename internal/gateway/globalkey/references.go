@@ -69,7 +69,7 @@ type trigger struct {
 	OnParent               bool
 	Name, Event, Condition string
 	Later                  string `json:",omitempty"`
-	// guard is the part of Condition that makes no note.
+	// guard takes the place of Condition if that is put off.
 	guard string
 }
 
@@ -105,6 +105,9 @@ func WatchReference(x *catalog.Crossing) shardwire.Statement {
 	if !x.Inherited {
 		add(true, "delete", eventFor(x.OnDelete, deleted), "old")
 		add(true, "update", eventFor(x.OnUpdate, updated), "old")
+		if x.Early {
+			triggers = append(triggers, trigger{OnParent: true, Name: "early", Event: "delete", Condition: "pg_sluice.is_tidy()"})
+		}
 	}
 	return catalog.Privileged("watch_reference", x.From.Table.QualifiedName(), x.Name, x.ID, asJSON(triggers))
 }

@@ -1,8 +1,7 @@
 package globalkey
 
 import (
-	"maps"
-	"slices"
+	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -10,7 +9,8 @@ import (
 )
 
 // ON CONFLICT is left to PostgreSQL: each row goes to the shard of the row that it conflicts with, if there is one.
-// To learn that, its values are reserved first, which also makes other writers of them wait. An entry that
+// To learn that, its values are reserved first: their entries are made and deleted again. That makes other
+// writers of them wait, and leaves nothing to clear up, whatever becomes of the rows. An entry that
 // exists is not locked, since a DELETE takes the row before the entry. If the row has gone by the time that the
 // new one arrives, pg_sluice.note rejects that as misplaced.
 
@@ -34,6 +34,8 @@ type Meeting struct {
 	Owners []uint64
 	// Stored says that some row meets one that is stored, and Chained that some follows an earlier one of these to another key.
 	Stored, Chained bool
+	// Repeated says that two of them have the same value.
+	Repeated bool
 }
 
 // Meet reserves the values that no row has, and finds the owners of the others. Rekeys says that the statement may give stored rows other values.
@@ -42,12 +44,12 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 	var notes []note
 	for _, row := range rows {
 		for _, v := range row.Values {
-			if !wanted[v] {
+			if m.Repeated = m.Repeated || wanted[v]; !wanted[v] {
 				wanted[v], notes = true, append(notes, note{Value: v, owner: formatOwner(row.Owner), event: claimed})
 			}
 		}
 	}
-	stored, err := c.reserve(notes)
+	stored, err := c.insertMissing(notes, false)
 	if err != nil {
 		return m, err
 	}
@@ -66,8 +68,8 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 		}
 		m.Owners = append(m.Owners, owner)
 	}
-	if m.Stored = len(stored) > 0; !rekeys {
-		c.met = stored
+	if m.Stored = len(stored) > 0; !rekeys || len(rows) == 1 {
+		c.met, c.raced = stored, false
 	}
 	return m, nil
 }
@@ -81,13 +83,14 @@ func firstOwner(owners map[Value]uint64, values []Value) (uint64, bool) {
 	return 0, false
 }
 
-// insertMissing makes the entries that do not exist, and returns the owners of the others.
-func (c *Checker) insertMissing(notes []note) (map[Value]uint64, error) {
+// insertMissing makes the entries that do not exist, and returns the owners of the others. Unless they are kept, it only reserves them.
+func (c *Checker) insertMissing(notes []note, kept bool) (map[Value]uint64, error) {
 	stored := map[Value]uint64{}
 	for _, batch := range c.batches(notes) {
 		parts := make([]txn.Statement, len(batch))
 		for i, ch := range batch {
-			parts[i] = c.part(ch, "reserve_keys")
+			digests, owners := ch.arrays()
+			parts[i] = c.part(ch, call(ch.shard, "reserve_keys", ch.key.ID, digests, owners, strconv.FormatBool(kept)))
 			parts[i].Access.Refers = c.Catalog.Roots(ch.key.Table.OID)
 		}
 		answers, err := c.Run(parts)
@@ -98,23 +101,6 @@ func (c *Checker) insertMissing(notes []note) (map[Value]uint64, error) {
 			if err := readOwners(messages, batch[i].key, stored); err != nil {
 				return nil, err
 			}
-		}
-	}
-	return stored, nil
-}
-
-// reserve is insertMissing for entries whose rows are yet to come.
-func (c *Checker) reserve(notes []note) (map[Value]uint64, error) {
-	stored, err := c.insertMissing(notes)
-	if err != nil {
-		return nil, err
-	}
-	if c.reserved == nil {
-		c.reserved = map[Value]note{}
-	}
-	for _, n := range notes {
-		if _, exists := stored[n.Value]; !exists {
-			c.reserved[n.Value] = n
 		}
 	}
 	return stored, nil
@@ -132,32 +118,4 @@ func readOwners(messages []byte, k catalog.TableKey, into map[Value]uint64) erro
 		}
 	}
 	return err
-}
-
-// redeem leaves out the claims for which just the right entry has been reserved, and has the others replace theirs.
-func (c *Checker) redeem(notes []note) (due []note) {
-	if len(c.reserved) == 0 {
-		return notes
-	}
-	for _, n := range notes {
-		if r, ok := c.reserved[n.Value]; ok && n.event == claimed {
-			if delete(c.reserved, n.Value); r.owner == n.owner {
-				continue
-			}
-			r.event = released
-			due = append(due, r)
-		}
-		due = append(due, n)
-	}
-	return due
-}
-
-// cancelReserved removes the entries that no row has come to use.
-func (c *Checker) cancelReserved() error {
-	unused := slices.Collect(maps.Values(c.reserved))
-	for i := range unused {
-		unused[i].event = released
-	}
-	c.reserved = nil
-	return c.write(unused)
 }

@@ -139,6 +139,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.textUse = textUse(a.reach.Effects)
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
+	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {
+		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}
+	}
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
 		return nil, err

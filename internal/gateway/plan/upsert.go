@@ -178,6 +178,7 @@ func (b *builder) addArbiters(q *scope.Query, rows *pg.SelectStmt, columns []*ca
 		return expr
 	}
 	upsert := &physical.Upsert{Skips: len(keys) < len(r.Unique) && q.Write.GetInsertStmt().OnConflictClause.Infer == nil || b.triggerSkips(r)}
+	upsert.Bound = b.catalog.BoundTrigger(r)
 	for _, k := range keys {
 		upsert.Arbiters = append(upsert.Arbiters, physical.Arbiter{Key: k.ID, Column: 1 + len(columns) + len(rows.TargetList) - 2})
 		rows.TargetList = append(rows.TargetList, tree.Target("", ofRow("CASE WHEN "+k.Condition()+" THEN 1 END")))

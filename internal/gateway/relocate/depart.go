@@ -48,7 +48,7 @@ func (c Carrier) take(shards []int) (rows []row, err error) {
 
 func (c Carrier) takeFrom(shard int, table *catalog.Relation, room int) (rows []row, size int, err error) {
 	spelling := c.Catalog.Exactly("r", c.rowType(table))
-	results, err := c.ask(3, part(shard, catalog.Privileged("take_evicted", table.QualifiedName(), spelling, strconv.Itoa(room))))
+	results, err := c.ask(5, part(shard, catalog.Privileged("take_evicted", table.QualifiedName(), spelling, c.uniqueSpelling(table), strconv.Itoa(room))))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -61,7 +61,7 @@ func (c Carrier) takeFrom(shard int, table *catalog.Relation, room int) (rows []
 		if fromErr != nil || toErr != nil {
 			return nil, 0, errMalformed
 		}
-		rows, size = append(rows, row{table, uint64(from), uint64(to), string(v[2])}), size+len(v[2])
+		rows, size = append(rows, row{table, uint64(from), uint64(to), string(v[2]), hashes(v[3]), hashes(v[4])}), size+len(v[2])
 	}
 	return rows, size, nil
 }

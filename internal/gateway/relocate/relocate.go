@@ -30,6 +30,8 @@ type Carrier struct {
 	Catalog *catalog.Catalog
 	// Run runs parts in the statement's transaction, those for one shard in order, and returns the messages of each.
 	Run func([]txn.Statement) ([][]byte, error)
+	// Follows says that the rows only follow their parents, in no order of their own.
+	Follows bool
 }
 
 // row is one that is on its way. From and to are the hashes of its shard keys.
@@ -37,12 +39,17 @@ type row struct {
 	table    *catalog.Relation
 	from, to uint64
 	text     string
+	// frees and takes have the hashes of its old and new values in the table's ownKeys. Zero is for one with a NULL.
+	frees, takes []uint64
 }
 
 // Carry stores the rows that some shards have evicted.
 func (c Carrier) Carry(shards []int) error {
 	rows, err := c.take(shards)
 	if len(rows) == 0 || err != nil {
+		return err
+	}
+	if err := c.checkSwaps(rows); err != nil {
 		return err
 	}
 	left, arrived := map[int][]row{}, map[int][]row{}

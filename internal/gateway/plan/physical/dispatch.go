@@ -69,6 +69,8 @@ type Upsert struct {
 	// Skips says that a row may be left out for another reason than a conflict in those, and
 	// Frees that DO UPDATE may give up the value in conflict. Moves says that it sets the shard key.
 	Skips, Frees, Moves bool
+	// Bound names a trigger that cannot fire on another shard than its row's own.
+	Bound string `json:",omitempty"`
 }
 
 // Arbiter is a global key, by its ID. The dealt rows' Column is NULL if a row is not in the key, and the spellings of its parts follow.

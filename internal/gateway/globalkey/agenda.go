@@ -1,0 +1,285 @@
+package globalkey
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// PostgreSQL keeps one queue of checks and actions. It takes a statement's rows in turn, and each row's keys by their age. What
+// an action sets off joins the end. So a check fails for a child that a later action would remove, and not for one that an earlier does.
+//
+// Here one statement serves a key for many rows. Most checks pass whenever they run, and are done at once.
+// Only the others wait for their place in that order.
+
+const (
+	// maxSubjects is how many values one query of a foreign key takes.
+	maxSubjects = 10_000
+	// maxTurns is how often a statement's work is cut short to keep the order of its rows. From then on it goes key by key.
+	maxTurns = 32
+)
+
+// task is one event of one key, for the rows of one write.
+type task struct {
+	crossing *catalog.Crossing
+	event    event
+	// path has the keys whose actions have led to those rows, by their OIDs.
+	path []uint32
+	// wave orders the actions of one key, where a parent has changed more than once.
+	wave int
+	// notes are in the order of the rows. Timed says that one shard has them all, and so knows that.
+	notes []note
+	timed bool
+}
+
+// agenda is what a statement's foreign keys have left to do.
+type agenda struct {
+	*Checker
+	tasks              []*task
+	size, waves, turns int
+}
+
+func (e event) acts() bool { return e == deleted || e == updated }
+
+func subjectsOf(notes []note) (subjects []subject) {
+	for _, n := range notes {
+		subjects = append(subjects, n.subject)
+	}
+	return subjects
+}
+
+// byKey cuts notes into runs with one event of one key, in the order of those.
+func byKey(notes []note) (runs [][]note) {
+	order := func(a, b note) int {
+		return cmp.Or(cmp.Compare(a.event/refers, b.event/refers), byAge(a.crossing, b.crossing), cmp.Compare(a.event, b.event))
+	}
+	slices.SortStableFunc(notes, order)
+	for len(notes) > 0 {
+		n := 1
+		for n < len(notes) && order(notes[0], notes[n]) == 0 {
+			n++
+		}
+		runs, notes = append(runs, notes[:n]), notes[n:]
+	}
+	return runs
+}
+
+func byAge(a, b *catalog.Crossing) int {
+	return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.ID, b.ID))
+}
+
+// admit runs the checks among some notes that need not wait, and returns the rest. Busy says that there is other work to wait for.
+func (a *agenda) admit(notes []note, busy bool) (kept []note, err error) {
+	busy = busy || slices.ContainsFunc(notes, func(n note) bool { return n.event.acts() })
+	for _, run := range byKey(notes) {
+		for some := range slices.Chunk(run, maxSubjects) {
+			x, e, positions := some[0].crossing, some[0].event, []int(nil)
+			switch subjects := subjectsOf(some); {
+			case e.acts():
+				positions = positionsOf(subjects)
+			case busy:
+				positions, err = a.contested(x, e, subjects)
+			default:
+				err = a.check(x, e, subjects)
+			}
+			if err != nil {
+				return nil, err
+			}
+			for _, at := range positions {
+				kept, a.size = append(kept, some[at]), a.size+some[at].size()
+			}
+		}
+	}
+	if a.size > MaxHeld {
+		e := sqlerr.New(sqlerr.CodeLimit, "the statement has changed too many rows that foreign keys with actions refer to across shards")
+		e.Hint = "Change fewer rows at a time."
+		return nil, e
+	}
+	return kept, nil
+}
+
+// add makes tasks of a write's notes. Those of other tables come from the cascades within shards.
+func (a *agenda) add(notes []note, write catalog.Change, path []uint32) {
+	timed := !slices.ContainsFunc(notes, func(n note) bool { return n.shard != notes[0].shard })
+	for _, wave := range inWaves(notes) {
+		a.waves++
+		for _, run := range byKey(wave) {
+			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: timed}
+			t.path = slices.Concat(path, a.Catalog.CascadeTo(write, t.cause()))
+			slices.SortStableFunc(t.notes, t.byRow)
+			a.tasks = append(a.tasks, t)
+		}
+	}
+}
+
+// inWaves begins a new wave wherever a shard changes a parent that it has changed before. Its children must follow each change in turn.
+func inWaves(notes []note) (waves [][]note) {
+	slices.SortStableFunc(notes, func(a, b note) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.turn, b.turn)) })
+	wave, given := 0, map[string]bool{}
+	for i, n := range notes {
+		width := len(n.crossing.Columns)
+		if i > 0 && n.shard != notes[i-1].shard {
+			wave, given = 0, map[string]bool{}
+		}
+		if n.event.acts() && given[n.crossing.ID+n.subject[:width].String()] {
+			wave, given = wave+1, map[string]bool{}
+		}
+		if n.event == updated {
+			given[n.crossing.ID+n.subject[width:].String()] = true
+		}
+		if wave == len(waves) {
+			waves = append(waves, nil)
+		}
+		waves[wave] = append(waves[wave], n)
+	}
+	return waves
+}
+
+func (s subject) String() string { return asJSON([][]*string{s}) }
+
+// cause is the write that gives such an event.
+func (t *task) cause() catalog.Change {
+	switch t.event {
+	case deleted:
+		return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Delete}
+	case updated:
+		return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Update}
+	case refers:
+		return catalog.Change{Table: t.crossing.From.Table.OID, Kinds: catalog.Update}
+	}
+	return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Delete | catalog.Update}
+}
+
+// byRow goes by the keys' values if the rows are on several shards. That is how they lie on one server if they were numbered as they came.
+func (t *task) byRow(a, b note) int {
+	width := len(t.crossing.Columns)
+	order := slices.CompareFunc(a.subject[:width], b.subject[:width], func(x, y *string) int {
+		if strings.Trim(*x+*y, "0123456789") == "" {
+			return cmp.Or(cmp.Compare(len(*x), len(*y)), cmp.Compare(*x, *y))
+		}
+		return cmp.Compare(*x, *y)
+	})
+	if t.timed && order != 0 {
+		return cmp.Compare(a.turn, b.turn)
+	}
+	return order
+}
+
+// compare orders note i of one task and the first of another as PostgreSQL's queue would.
+func (a *agenda) compare(t *task, i int, u *task) int {
+	x, y := t.crossing, u.crossing
+	order := cmp.Or(cmp.Compare(len(t.path), len(u.path)), slices.Compare(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
+	if order == 0 && a.turns < maxTurns && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
+		order = t.byRow(t.notes[i], u.notes[0])
+	}
+	return cmp.Or(order, byAge(x, y))
+}
+
+// first returns the earliest action, or check, or nil.
+func (a *agenda) first(acts bool) (first *task) {
+	for _, t := range a.tasks {
+		if t.event.acts() == acts && (first == nil || a.compare(t, 0, first) < 0) {
+			first = t
+		}
+	}
+	return first
+}
+
+func (a *agenda) run() error {
+	for len(a.tasks) > 0 {
+		action, check := a.first(true), a.first(false)
+		var err error
+		if action == nil || check != nil && a.compare(check, 0, action) < 0 {
+			err = a.checkAll(check, a.cut(check, action))
+		} else {
+			action = a.ahead(action, check)
+			err = a.actOn(action, a.cut(action, check))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ahead returns the action that has to come before t, or t itself. Check, unless nil, is the first one that waits.
+func (a *agenda) ahead(t, check *task) *task {
+	// A shard checks its own keys at the end of each action, where PostgreSQL would wait for them all.
+	for i := 0; i < len(a.tasks); i++ {
+		if u := a.tasks[i]; u.event == t.event && u.depth() > t.depth() && (check == nil || a.compare(u, 0, check) < 0) &&
+			a.Catalog.AreLinked(t.crossing.From.Table, u.crossing.From.Table) {
+			t, i = u, -1
+		}
+	}
+	// Values that are given up must be gone from the children before others take them.
+	earlier := t
+	for _, u := range a.tasks {
+		if u.crossing == t.crossing && u.event.acts() && (u.event == updated || t.event == updated) &&
+			cmp.Or(cmp.Compare(u.wave, earlier.wave), cmp.Compare(u.event, earlier.event)) < 0 {
+			earlier = u
+		}
+	}
+	return earlier
+}
+
+// depth is higher for the action on a table than for that on one to which it refers, unless it brings new values.
+func (t *task) depth() int {
+	if t.event == updated && t.crossing.OnUpdate == "c" {
+		return -t.crossing.Depth
+	}
+	return t.crossing.Depth
+}
+
+// cut takes the subjects of a task that come before the next of another kind, and at least one.
+func (a *agenda) cut(t, next *task) []subject {
+	n := 1
+	for n < len(t.notes) && (next == nil || t.event == updated || a.compare(t, n, next) < 0) {
+		n++
+	}
+	taken := t.notes[:n]
+	for _, done := range taken {
+		a.size -= done.size()
+	}
+	if t.notes = t.notes[n:]; len(t.notes) > 0 {
+		a.turns++
+	} else {
+		a.tasks = slices.DeleteFunc(a.tasks, func(u *task) bool { return u == t })
+	}
+	return subjectsOf(taken)
+}
+
+func (a *agenda) checkAll(t *task, subjects []subject) error {
+	for some := range slices.Chunk(subjects, maxSubjects) {
+		if err := a.check(t.crossing, t.event, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *agenda) actOn(t *task, subjects []subject) error {
+	x, action, size := t.crossing, t.crossing.OnDelete, maxSubjects
+	write := catalog.Change{Table: x.From.Table.OID, Kinds: catalog.Update}
+	if t.event == updated { // new values replace old ones all at once
+		action, size = x.OnUpdate, len(subjects)
+	} else if action == "c" {
+		write.Kinds = catalog.Delete
+	}
+	for some := range slices.Chunk(subjects, size) {
+		if err := a.act(x, t.event, some); err != nil {
+			return err
+		}
+	}
+	if shards := a.Written(); shards != nil {
+		if err := a.collect(shards, write, append(slices.Clip(t.path), x.OID)); err != nil {
+			return err
+		}
+	}
+	if action == "d" { // the default may be the very value that has gone
+		return a.checkAll(t, subjects)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package handover
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// update is a row's old and new value.
+type update struct{ from, to uint64 }
+
+// canMerge tries every order that keeps each shard's.
+func canMerge(shards [][]update) bool {
+	all := slices.Concat(shards...)
+	for i, left := range shards {
+		if len(left) == 0 || left[0].to != left[0].from && slices.ContainsFunc(all, func(u update) bool { return u.from == left[0].to }) {
+			continue
+		}
+		rest := slices.Clone(shards)
+		if rest[i] = left[1:]; canMerge(rest) {
+			return true
+		}
+	}
+	return len(all) == 0
+}
+
+func TestRowsAreStuckOnlyIfNoOrderServes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shards, targets := make([][]update, 3), rapid.Permutation([]uint64{0, 1, 2, 3, 4, 5, 6, 7, 8}).Draw(t, "new values")
+		var v Values[uint64]
+		var turns []Turn
+		for from, to := range targets[:6] {
+			shard := rapid.IntRange(0, 2).Draw(t, "shard")
+			turns = append(turns, Turn{uint32(shard), uint32(len(shards[shard]))})
+			shards[shard] = append(shards[shard], update{uint64(from), to})
+			v.Free(uint64(from), turns[from])
+		}
+		for i, turn := range turns {
+			v.Take(targets[i], turn, targets[i])
+		}
+		if _, stuck := v.Stuck(); stuck == canMerge(shards) {
+			t.Fatalf("stuck is %t for %v", stuck, shards)
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package differential
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// A web is a few tables whose foreign keys form chains and diamonds, with any actions, ages and placements.
+// Row n of a table refers only to rows n of others, so that no answer depends on the order of the rows.
+
+const webTables, webRows = 5, 8
+
+type web struct {
+	*generator
+	// shardKeys is "" for a plain table.
+	shardKeys [webTables]string
+}
+
+func TestWebsOfKeys(t *testing.T) {
+	onClusters(t, "w", *statements/2, func(p *pair, _ string) func(*generator, *tally) int {
+		p.both(`CREATE TABLE marks (k int, id int PRIMARY KEY);
+			CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				BEGIN INSERT INTO marks VALUES (NEW.id, NEW.id % 3); EXCEPTION WHEN unique_violation THEN NULL; END; RETURN NEW; END $$`)
+		p.must(p.sluice, "SELECT create_distributed_table('marks', 'k')")
+		return func(g *generator, seen *tally) int {
+			seen.schema.Lock()
+			defer seen.schema.Unlock()
+			return p.weave(&web{generator: g}, seen)
+		}
+	})
+}
+
+func (p *pair) weave(w *web, seen *tally) (n int) {
+	var history, contents []string
+	both := func(sql string) { p.both(sql); history = append(history, sql) }
+	for i := range webTables {
+		both(fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, k int, u int UNIQUE, r0 int, r1 int, r2 int)", i))
+		if w.shardKeys[i] = pick(w.generator, "k", "k", "id", "id", "r0", "r0", ""); w.shardKeys[i] != "" {
+			history = append(history, fmt.Sprintf("SELECT create_distributed_table('t%d', '%s')", i, w.shardKeys[i]))
+			p.must(p.sluice, history[len(history)-1])
+		}
+		contents = append(contents, fmt.Sprintf("SELECT %d, * FROM t%[1]d", i))
+	}
+	defer p.both("DROP TABLE t0, t1, t2, t3, t4; DELETE FROM marks")
+	for _, slot := range w.Perm(3 * (webTables - 1))[:8] {
+		both(w.foreignKey(1+slot/3, slot%3))
+	}
+	both(fmt.Sprintf("CREATE TRIGGER mark %s INSERT ON t%d FOR EACH ROW EXECUTE FUNCTION mark()", pick(w.generator, "BEFORE", "AFTER"), w.IntN(webTables)))
+	check := statement{sql: strings.Join(contents, " UNION ALL ") + " UNION ALL SELECT -1, id, 0, 0, 0, 0, 0 FROM marks"}
+	for step := range 40 {
+		write := statement{sql: w.write(), extended: w.chance(50)}
+		if step%20 < webTables {
+			write.sql = w.fill(step % 20)
+		}
+		for _, s := range []statement{write, check} {
+			got := p.run(p.sluice, s)
+			want := got
+			if !got.refused() {
+				want = p.run(p.plain, s)
+			}
+			n++
+			if seen.count(s, got); !got.equals(want) {
+				seen.differ(fmt.Sprintf("%s;\n%s\nSluice:     %v\nPostgreSQL: %v", strings.Join(history, ";\n"), write.sql, got, want))
+				return n
+			}
+		}
+		if history = append(history, write.sql); !p.entriesFit() {
+			seen.differ("the entries are not those of the rows after\n" + strings.Join(history, ";\n"))
+			return n
+		}
+	}
+	return n
+}
+
+func (w *web) foreignKey(child, column int) string {
+	actions := []string{"NO ACTION", "NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "CASCADE", "CASCADE", "SET NULL"}
+	parent := w.IntN(child)
+	if column == 0 && w.shardKeys[child] == "r0" { // an action cannot take a shard key away
+		actions = actions[:len(actions)-1]
+	}
+	return fmt.Sprintf("ALTER TABLE t%d DROP CONSTRAINT IF EXISTS t%[1]d_r%d_fkey, ADD FOREIGN KEY (r%[2]d) REFERENCES t%d ON DELETE %s ON UPDATE %s",
+		child, column, parent, pick(w.generator, actions...), pick(w.generator, "NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "CASCADE", actions[len(actions)-1]))
+}
+
+// fill gives a table the rows that it lacks. It fails if a parent is missing.
+func (w *web) fill(table int) string {
+	reference := func() string { return fmt.Sprintf("CASE WHEN (g + %d) %% %d > 0 THEN g END", w.IntN(5), 1+w.IntN(4)) }
+	return fmt.Sprintf("INSERT INTO t%d SELECT g, g * %d, 100 * g, %s, %s, %s FROM generate_series(1, %d) g ON CONFLICT DO NOTHING",
+		table, w.IntN(9), reference(), reference(), reference(), webRows)
+}
+
+func (w *web) write() string {
+	table, id := w.IntN(webTables), 1+w.IntN(webRows)
+	root := min(table, w.IntN(webTables))
+	some := pick(w.generator, "id = "+strconv.Itoa(id), "id = "+strconv.Itoa(id), fmt.Sprintf("id IN (%d, %d)", id, 1+w.IntN(webRows)))
+	switch n := w.IntN(100); {
+	case n < 35:
+		return fmt.Sprintf("DELETE FROM t%d WHERE %s RETURNING *", root, some)
+	case n < 50:
+		return fmt.Sprintf("UPDATE t%d SET id = id + %d WHERE %s RETURNING *", root, 10*(1+w.IntN(1000)), some)
+	case n < 58:
+		return fmt.Sprintf("UPDATE t%d SET k = k + %d WHERE %s RETURNING *", table, w.IntN(9), some)
+	case n < 66:
+		return fmt.Sprintf("UPDATE t%d SET r%d = %s WHERE %s RETURNING *", table, w.IntN(3), pick(w.generator, "NULL", "id"), some)
+	case n < 72: // two rows swap their values, if they have them
+		other := 1 + w.IntN(webRows)
+		return fmt.Sprintf("UPDATE t%d SET u = %d - u WHERE u IN (%d, %d) RETURNING *", table, 100*(id+other), 100*id, 100*other)
+	case n < 78:
+		return fmt.Sprintf("UPDATE t%d SET u = -u WHERE %s RETURNING *", table, some)
+	case n < 82:
+		return w.foreignKey(1+w.IntN(webTables-1), w.IntN(3))
+	}
+	return fmt.Sprintf("INSERT INTO t%d VALUES (%d, %d, %d) ON CONFLICT %s RETURNING *", table, id, w.IntN(9), 100*(1+w.IntN(webRows+4)),
+		pick(w.generator, "DO NOTHING", "(id) DO UPDATE SET u = excluded.u", "(id) DO UPDATE SET k = excluded.k", "(u) DO NOTHING"))
+}
+
+// entriesFit compares the digests that the keys of a web have with those of its rows.
+func (p *pair) entriesFit() bool {
+	if p.shards == nil {
+		return true
+	}
+	p.awaitLanding()
+	queries := p.must(p.shards[0], `SELECT string_agg(format('SELECT 1, %1$L, pg_sluice.digest(ARRAY[%2$s]::text) FROM %3$s WHERE %2$s IS NOT NULL
+			UNION ALL SELECT 0, %1$L, digest FROM %4$s', k ->> 'ID', k #>> '{Parts, 0, SQL}', oid::regclass, pg_sluice.entries(k ->> 'ID')), ' UNION ALL ')
+		FROM pg_class, jsonb_array_elements(sluice.describe_global_keys(oid)) k WHERE relnamespace = current_schema::regnamespace AND relkind = 'r'`)
+	var sides [2][]string
+	for _, shard := range p.shards {
+		for _, row := range p.must(shard, string(queries[0][0])) {
+			side := row[0][0] - '0'
+			sides[side] = append(sides[side], string(row[1])+string(row[2]))
+		}
+	}
+	slices.Sort(sides[0])
+	slices.Sort(sides[1])
+	return slices.Equal(sides[0], sides[1])
+}

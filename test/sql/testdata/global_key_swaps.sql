@@ -1,0 +1,36 @@
+-- Rows cannot swap unique values, on whatever shards they are. They can pass them on.
+CREATE TABLE queue (id int PRIMARY KEY, place int UNIQUE, badge int UNIQUE)
+sluice: SELECT create_distributed_table('queue', 'id')
+INSERT INTO queue SELECT g, g, g FROM generate_series(1, 12) g
+error: UPDATE queue SET place = 3 - place WHERE id IN (1, 2)
+error: UPDATE queue SET place = 4 - place WHERE id IN (1, 3)
+error: UPDATE queue SET place = 5 - place WHERE id IN (1, 4)
+error: UPDATE queue SET place = place % 3 + 1 WHERE id <= 3
+-- Each of the two needs the other to go first, for another key.
+error: UPDATE queue SET place = CASE id WHEN 1 THEN 2 ELSE 50 END, badge = CASE id WHEN 2 THEN 1 ELSE 50 END WHERE id IN (1, 2)
+error: UPDATE queue SET place = CASE id WHEN 1 THEN 3 END, badge = CASE id WHEN 3 THEN 1 END WHERE id IN (1, 3)
+error: UPDATE queue SET place = 3 - place, id = id + 100 WHERE id IN (1, 2)
+error: UPDATE queue SET id = 3 - id WHERE id IN (1, 2)
+error: UPDATE queue SET id = 4 - id WHERE id IN (1, 3)
+error: UPDATE queue SET id = 5 - id WHERE id IN (1, 4)
+UPDATE queue SET place = place - 1, badge = badge - 2
+UPDATE queue SET id = id - 1
+WITH gone AS (DELETE FROM queue RETURNING *) INSERT INTO queue SELECT id + 100, 11 - place, badge FROM (SELECT * FROM gone ORDER BY id) sorted
+TABLE queue
+CREATE TABLE ranks (id int, place int UNIQUE DEFERRABLE)
+sluice: SELECT create_distributed_table('ranks', 'id')
+INSERT INTO ranks SELECT g, g FROM generate_series(1, 8) g
+UPDATE ranks SET place = 9 - place
+TABLE ranks
+-- A function may swap by way of a third value, which must be free.
+CREATE TABLE seats (hall int, n int, ticket int UNIQUE)
+sluice: SELECT create_distributed_table('seats', 'hall')
+INSERT INTO seats SELECT g / 2, g % 2, g FROM generate_series(2, 17) g
+CREATE FUNCTION trade(h int, spare int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE seats SET ticket = spare WHERE hall = h AND n = 0; UPDATE seats SET ticket = 2 * h WHERE hall = h AND n = 1;
+  UPDATE seats SET ticket = 2 * h + 1 WHERE hall = h AND n = 0; END $$
+error: SELECT trade(1, 4)
+error: SELECT trade(1, 6)
+error: SELECT trade(1, 8)
+SELECT trade(1, 0)
+TABLE seats
