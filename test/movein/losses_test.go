@@ -132,6 +132,17 @@ func TestUnusualKeysAndValuesAreFollowed(t *testing.T) {
 	old.Want("6|3; 3; 3; \n\n<a/>|3; |3", "TABLE t; SELECT n FROM paths; SELECT n FROM tags; SELECT * FROM letters ORDER BY body IS NULL")
 }
 
+// That of an earlier release has no function frozen, and a script of another form.
+func TestAnImportOfAnEarlierReleaseCanOnlyBeEnded(t *testing.T) {
+	m, old, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "")
+	m.pause()
+	cluster.Run(`DROP FUNCTION sluice_import.frozen; UPDATE sluice_import.state SET script = '{"Roles": ["CREATE ROLE app"]}'`)
+	m.fails("--switch", "an earlier release began this import")
+	m.must("--finish")
+	old.Want("0", traces)
+	cluster.Want("0", traces)
+}
+
 func TestACommandSaysWhomItWaitsFor(t *testing.T) {
 	m, old, _ := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "")
 	old.Run("SELECT pg_advisory_lock(1936487785, 1)")

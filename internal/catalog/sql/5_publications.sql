@@ -5,18 +5,28 @@ CREATE FUNCTION pg_sluice.capture(head text, old anyelement, new anyelement, fre
   SET search_path = pg_catalog, pg_temp SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
 DECLARE
   told CONSTANT text[] := string_to_array(sluice.backend_setting('backtrace_functions', false), ',');
+  line CONSTANT text := concat(head, ' ', old, new);
+  -- A line must fit into one message of a link, with what comes along.
+  most CONSTANT integer := 496 << 20;
 BEGIN
-  IF told[7] IS NULL THEN
+  IF octet_length(line) > most THEN
+    RAISE program_limit_exceeded USING MESSAGE = format('a change of a published table takes %s bytes as text, and the limit is %s', octet_length(line), most),
+      HINT = 'The old row counts too, if its replica identity is FULL or changes.';
+  ELSIF told[7] IS NULL THEN
     PERFORM sluice.refuse_code('a published table cannot be written from here', 'Write it from a statement, function or trigger.');
   END IF;
-  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), concat(head, ' ', old, new), frees, takes);
+  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), line, frees, takes);
   RETURN false;
 END $$;
 
 CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  statement CONSTANT text := regexp_replace(sluice.backend_query(), '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+  statement text;
 BEGIN
+  -- If PL/pgSQL runs the statement, the frame below this one has its text.
+  GET DIAGNOSTICS statement = PG_CONTEXT;
+  statement := coalesce((regexp_match(statement, '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '))[1], sluice.backend_query());
+  statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
   PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
   RETURN NULL;
 END $$;
@@ -90,12 +100,19 @@ CREATE FUNCTION pg_sluice.row_of(side text, columns name[]) RETURNS text LANGUAG
   SELECT 'ROW(' || string_agg(format('%s.%I', side, c), ', ') || ')' FROM unnest(columns) c;
 $$;
 
+-- Like row_of, with the hash of each value whose type prints equal ones in several ways. Not all types hash alike on all shards.
+CREATE FUNCTION pg_sluice.key_of(target oid, side text, columns name[]) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT 'ROW(' || string_agg(format(CASE WHEN base = ANY ('{numeric, numeric[], numrange, real, float8, interval, jsonb, bpchar}'::regtype[])
+    THEN 'hash_record_extended(ROW(%s.%I), 0)' ELSE '%s.%I' END, side, attname), ', ' ORDER BY attname) || ')'
+  FROM pg_attribute, sluice.base_type(atttypid, -1) WHERE attrelid = target AND attname = ANY (columns);
+$$;
+
 -- SQL for the hashes of those keys in the row OLD or NEW. Two equal hashes only suggest an order, so they need not be exact.
 CREATE FUNCTION pg_sluice.key_hashes(target oid, event text, side text) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT coalesce(string_agg(format('CASE WHEN %s THEN int8send(hashtextextended(lower(%s::text COLLATE "C"), %s)) ELSE %L END',
     concat_ws(' AND ', 'true', CASE WHEN event = 'UPDATE' THEN format('record_image_ne(%s, %s)', pg_sluice.row_of('OLD', used), pg_sluice.row_of('NEW', used)) END,
       'pg_sluice.passes(' || quote_literal(predicate) || ', ' || side || '.*) = 1'),
-    pg_sluice.row_of(side, columns), hashtext(columns::text), ''), ' || '), 'NULL')
+    pg_sluice.key_of(target, side, columns), hashtext(columns::text), ''), ' || '), 'NULL')
   FROM pg_sluice.handed_keys(target) WHERE event = 'UPDATE' OR (event, side) = ('DELETE', 'OLD') OR (event, side) = ('INSERT', 'NEW') AND global;
 $$;
 
@@ -136,7 +153,9 @@ BEGIN
       SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
       WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
     ), wanted AS (
-      SELECT relation, left(md5(layout::text), 16) || left(md5(ARRAY(SELECT k FROM pg_sluice.handed_keys(relation) k)::text), 8) AS id, layout, publications,
+      SELECT relation, left(md5(layout::text), 16) || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.handed_keys(relation) k),
+          -- Conditions name columns by their numbers.
+          ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1))), 8) AS id, layout, publications,
         (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
       FROM tables JOIN pg_class ON oid = relation
     ), present AS (

@@ -40,6 +40,8 @@ type transaction struct {
 	before settings.State
 	// private is the catalog with the transaction's own DDL, if it has run any.
 	private *catalog.Catalog
+	// askedPosition says that it has asked for the feed's, as making a slot does.
+	askedPosition bool
 	// withinDDL says that DDL is running a query, which it has checked against that catalog.
 	withinDDL bool
 	// first is the catalog of the first statement, and committed the latest without its own DDL.

@@ -235,7 +235,7 @@ func (j *job) awaitTurn(ctx context.Context) error {
 func (j *job) accept(ctx context.Context) error {
 	s := &j.state.Script
 	s.Accepted = slices.Compact(slices.Sorted(slices.Values(append(s.Accepted, j.Accept...))))
-	if len(j.Accept) == 0 || j.state.Phase == unbegun || j.Action == Check {
+	if len(j.Accept) == 0 || j.state.Phase == unbegun || j.Action == Check || j.Action == Finish || j.Action == Reopen {
 		return nil
 	}
 	return j.save(ctx)
@@ -268,8 +268,18 @@ func (j *job) load(ctx context.Context) error {
 		}
 	}
 	s := &j.state
+	var script []byte
+	var earlier bool
 	// The lock waits for a commit that a dead command has left under way.
-	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script, tables FROM sluice_import.state FOR UPDATE").Scan(&s.Phase, &s.Done, &s.Script, &s.Tables)
+	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script::text, tables, to_regproc('sluice_import.frozen') IS NULL FROM sluice_import.state FOR UPDATE").
+		Scan(&s.Phase, &s.Done, &script, &s.Tables, &earlier)
+	switch {
+	case err != nil:
+	case !earlier:
+		err = json.Unmarshal(script, &s.Script)
+	case j.Action != Finish && j.Action != Reopen:
+		err = errors.New("an earlier release began this import: go on with that release's program, or end it with --finish, after which the old server takes writes")
+	}
 	mayLackToken := s.Phase == preparing || s.Phase == returned || j.Action == Finish || j.Action == Reopen
 	if err == nil && oldToken != j.token && (oldToken != "" || !mayLackToken) {
 		return errors.New("the cluster has an import from another database")
