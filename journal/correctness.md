@@ -89,3 +89,16 @@ On 6027082 the generator ran 120,218 statements with the new seeds 37701 to 3770
 [A later entry](main-job-figures.md#the-figures-before) has the total against 0.3.0: 8% of the closed loop at the median, and a multi-shard p99 of 52 ms for 46. The guard's own share is in [its entry](page-guard.md#cost).
 
 An earlier build (81f4ed6) had the rule, the rounds and the guard's filter, but no bounds to check. It made 25,318, 20,438 and 22,380 statements a second, against 20,731, 25,924 and 23,052. At 9,000 a second for 35 s, 0.3.0 had a multi-shard p99 of 74, 62 and 64 ms. That build had 75 and 65, and **its other run collapsed**: 5,375 a second, a median of 512 ms, and shards that took 1,439 µs a statement for the usual 590. Its answers were right. No logs were kept, and six later runs with the guard did not repeat it, so the cause is unknown. Benchmarks should print the terms and the nodes' warnings.
+
+## What the fixes since 0.4.0 cost
+
+The main job at 12,000 statements a second, in an open loop. The builds took turns on an otherwise idle machine, by [the manual's method](../docs/benchmarks.md#the-main-job-today), but with 10 s of warm-up and 40 s measured. These are all the runs.
+
+| | ab35effb | 172a1c15 |
+| --- | --- | --- |
+| multi-shard p99, ms | 50; 43; 38 | 38; 41; 48 |
+| single-shard p99, ms | 24; 20; 18 | 19; 19; 22 |
+| multi-shard p99.9, ms | 80; 125; 60 | 60; 75; 117 |
+| server CPU, µs a statement | 602; 579; 579 | 575; 578; 599 |
+
+No cost shows. That job has no stored code, advisory lock or key across shards, where most of the fixes add work.
