@@ -152,3 +152,16 @@ func TestACommandSaysWhomItWaitsFor(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestWhatDiffersByDesignCanBeAccepted(t *testing.T) {
+	m, old, cluster := start(t, `CREATE ROLE analyst; CREATE DOMAIN email AS text NOT NULL; CREATE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN lower($1);
+		CREATE TABLE users (id int PRIMARY KEY, mail email, folded text GENERATED ALWAYS AS (slug(mail)) STORED); INSERT INTO users VALUES (1, 'Ann');
+		CREATE OR REPLACE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN upper($1);
+		CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (2);
+		CREATE MATERIALIZED VIEW report AS SELECT id, mail FROM orders LEFT JOIN users USING (id); INSERT INTO orders VALUES (3)`, "ALTER TABLE orders ADD tenant int DEFAULT 7")
+	m.pause("--accept=rows of public.report")
+	old.Run("GRANT pg_read_all_data TO analyst")
+	m.fails("--switch", "--accept 'generated columns of public.users'", "left behind: the membership of analyst")
+	m.must("--switch", "--accept=generated columns of public.users")
+	cluster.Want("ANN; 2|14", "SELECT folded FROM users; SELECT count(*), sum(tenant) FROM orders")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,17 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 		if w.leader.isOld && leader.rows == 0 { // a later TRUNCATE hides rows from the snapshot, and will take them from the copy too
 			if now, err := w.leader.files(ctx, []apply.Table{t}); err != nil || now[0].Node != nodes[t.Name] {
 				return err
+			}
+		}
+		if t.Generated != nil {
+			if leader, follower, err := w.sums(ctx, t.List(), t.Name); err != nil {
+				return err
+			} else if leader == follower {
+				name := "generated columns of " + strings.ReplaceAll(t.Name, `"`, "")
+				if j.refuse([]obstacle{{name, "the " + name + " get other values on the cluster, as by another LC_CTYPE or a replaced function"}}) != nil {
+					differing.Add(1)
+				}
+				return nil
 			}
 		}
 		differing.Add(1)

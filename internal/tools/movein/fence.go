@@ -63,13 +63,16 @@ func (s side) fence(ctx context.Context) error {
 	if err == nil {
 		err = s.run(ctx, append([]string{s.setFence(true)}, triggers...)...)
 	}
+	if err == nil { // an open migration has kept no trigger waiting, and could rename a sequence
+		err = s.awaitWriters(ctx, fencePatience)
+	}
 	if err == nil {
 		err = s.freeze(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	// An open migration, or a large object, has kept none of those waiting.
+	// A large object may have been made meanwhile.
 	return s.awaitWriters(ctx, fencePatience)
 }
 

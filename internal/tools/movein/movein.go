@@ -302,7 +302,7 @@ func (j *job) act(ctx context.Context) error {
 		return err
 	case j.Action == Check:
 		obstacles, err := j.obstacles(ctx)
-		return cmp.Or(err, j.checkSchema(ctx), j.refuse(obstacles))
+		return cmp.Or(err, j.checkSchema(ctx), j.sayLeftBehind(ctx), j.refuse(obstacles))
 	case j.Action == Back && was != switched && was != returning && was != returned:
 		return errors.New("there is no switch to undo")
 	case j.Action == Compare && was == unbegun:
@@ -420,8 +420,12 @@ func (j *job) prepare(ctx context.Context) (err error) {
 		j.say("waiting, since %v", err)
 		err = j.old.awaitWriters(ctx, writersPatience)
 	}
+	var drops []string
 	if err == nil {
-		err = j.old.run(ctx, "DELETE FROM sluice_import.schema_changes")
+		drops, err = j.old.texts(ctx, "SELECT 'DROP FUNCTION ' || note FROM sluice_import.schema_changes")
+	}
+	if err == nil {
+		err = j.old.run(ctx, drops...)
 	}
 	var obstacles []obstacle
 	if err == nil {
@@ -475,7 +479,7 @@ func (j *job) checkSchema(ctx context.Context) error {
 	if !slices.Contains([]phase{defining, copying, building, following}, j.state.Phase) {
 		return nil
 	}
-	changes, err := j.old.texts(ctx, "TABLE sluice_import.schema_changes LIMIT 1")
+	changes, err := j.old.texts(ctx, "SELECT what FROM sluice_import.schema_changes LIMIT 1")
 	if len(changes) > 0 {
 		return fmt.Errorf("%w (%s); end this import with --finish, and begin anew on an empty cluster", errChanged, changes[0])
 	}

@@ -113,8 +113,10 @@ func (j *job) checkTables(ctx context.Context) error {
 			followed[t.Name] = t
 		}
 		leads := s.isOld == (j.state.Phase == following)
+		// The placement may have added columns or widened keys. Then there is a way in, but none back.
+		exact := s.isOld || leads
 		for _, t := range tables {
-			if was, known := followed[t.Name]; known && !reflect.DeepEqual(was, t) || !known && leads {
+			if was, known := followed[t.Name]; known && exact && !reflect.DeepEqual(was, t) || !known && leads {
 				return fmt.Errorf("%w: %s", errTables, t.Name)
 			}
 			delete(followed, t.Name)

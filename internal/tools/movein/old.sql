@@ -1,8 +1,8 @@
--- What the import keeps on the old server. None of it is a logged table, which a publication FOR ALL TABLES would send to
--- subscribers that lack it. So what must last is in comments.
+-- What the import keeps on the old server. None of it is a table, which a publication FOR ALL TABLES would send to
+-- subscribers that lack it. So its values are in comments.
 CREATE VIEW sluice_import.position AS SELECT obj_description(to_regclass('sluice_import.position'), 'pg_class')::pg_lsn AS lsn;
--- A crash empties this, but also ends the command, and the next one compares both sides anew.
-CREATE UNLOGGED TABLE sluice_import.schema_changes (what text);
+CREATE VIEW sluice_import.schema_changes AS
+SELECT obj_description(oid, 'pg_proc') AS what, oid::regprocedure AS note FROM pg_proc WHERE proname ~ '^change_' AND pronamespace = 'sluice_import'::regnamespace ORDER BY oid;
 CREATE SEQUENCE sluice_import.refreshes;
 
 -- It takes a superuser to pass for the import.
@@ -24,6 +24,16 @@ CREATE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql SECURITY 
 BEGIN
   PERFORM sluice_import.check_fence();
   RETURN NULL;
+END $$;
+
+-- Each transaction has a note of its own, so that none waits for another. The settings keep event triggers quiet.
+CREATE FUNCTION sluice_import.add_note(what text) RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET application_name = 'sluice import' AS $$
+DECLARE
+  note CONSTANT text := 'sluice_import.change_' || pg_current_xact_id();
+BEGIN
+  IF to_regproc(note) IS NULL THEN
+    EXECUTE format('CREATE FUNCTION %s() RETURNS void LANGUAGE sql AS %L; COMMENT ON FUNCTION %1$s IS %3$L', note, '', what);
+  END IF;
 END $$;
 
 CREATE FUNCTION sluice_import.note_change() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -49,7 +59,7 @@ BEGIN
     PERFORM nextval('sluice_import.refreshes');
     RETURN;
   END IF;
-  INSERT INTO sluice_import.schema_changes VALUES (concat_ws(' ', tg_tag, objects[1]));
+  PERFORM sluice_import.add_note(concat_ws(' ', tg_tag, objects[1]));
   -- The import is over by now, and its publication must not keep a table that has lost its key from being updated.
   IF tg_event = 'ddl_command_end' AND EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = publication AND relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL)

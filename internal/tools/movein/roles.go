@@ -27,6 +27,17 @@ func (j *job) readRoles(ctx context.Context) (lines []roleLine, leftBehind []str
 	return lines, leftBehind, err
 }
 
+// sayLeftBehind names what has come to be so since the import began.
+func (j *job) sayLeftBehind(ctx context.Context) error {
+	_, lines, err := j.readRoles(ctx)
+	for _, line := range lines {
+		if !slices.Contains(j.state.Script.LeftBehind, line) {
+			j.say("%s", line)
+		}
+	}
+	return err
+}
+
 // roleChanges returns lines whose Make lead from one state of the roles to another.
 func roleChanges(from, to []roleLine) (changes []roleLine) {
 	byKey := func(lines []roleLine) map[[2]string]roleLine {

@@ -57,12 +57,13 @@ type script struct {
 	// Built has both sides' definitions of the objects that differed when they had just been made, as by the placement or the version.
 	Built map[string][2]string
 	// Settled is a position of the old server's. Before it, the stream may have changes of rows that a TRUNCATE hid from the copy.
-	Settled    follow.LSN
-	leftBehind []string
+	Settled follow.LSN
+	// LeftBehind is what the import said of that when it began.
+	LeftBehind []string
 }
 
 func (j *job) readScript(ctx context.Context) (s script, err error) {
-	s.Roles, s.leftBehind, err = j.readRoles(ctx)
+	s.Roles, s.LeftBehind, err = j.readRoles(ctx)
 	before, rights, err1 := j.dump(ctx, "pre-data")
 	after, laterRights, err2 := j.dump(ctx, "post-data")
 	owners, err3 := j.old.qualified(ctx, ownersSQL)
@@ -178,7 +179,7 @@ func (j *job) check(ctx context.Context) error {
 	if err == nil && len(refusals) == 0 {
 		refusals, err = j.rehearse(ctx, slices.Concat(s.Before, s.After))
 	}
-	for _, line := range s.leftBehind {
+	for _, line := range s.LeftBehind {
 		j.say("%s", line)
 	}
 	for _, what := range refusals {

@@ -20,6 +20,11 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 	if err := w.leader.unfence(ctx); err != nil { // after a command that died half way
 		return stopped, err
 	}
+	// A refresh counts before it commits, so the wait for writers comes second.
+	refreshes, err := w.leader.refreshes(ctx)
+	if err != nil {
+		return stopped, err
+	}
 	if err := w.leader.awaitWriters(ctx, fencePatience); err != nil {
 		return stopped, fmt.Errorf("stop the writes: %w", err)
 	}
@@ -28,11 +33,7 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 		return stopped, err
 	}
 	defer f.close()
-	refreshes, err := w.leader.refreshes(ctx)
-	if err == nil {
-		err = j.compare(ctx, f)
-	}
-	if err != nil {
+	if err := j.compare(ctx, f); err != nil {
 		return stopped, err
 	}
 	j.say("catching up")
@@ -83,7 +84,10 @@ func letWrite(ctx context.Context, leader side) error {
 }
 
 func (j *job) switchOver(ctx context.Context) error {
-	err := j.cluster.dropSlot(ctx, j.name)
+	err := j.sayLeftBehind(ctx)
+	if err == nil {
+		err = j.cluster.dropSlot(ctx, j.name)
+	}
 	if err == nil {
 		err = j.cluster.publish(ctx, j.name, j.state.Tables)
 	}

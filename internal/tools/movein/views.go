@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/internal/tools/client"
 )
 
 // view is a materialized one. Its rows are in no stream, and need not be those that its query gives now.
@@ -89,6 +92,12 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	}
 	if err == nil {
 		err = w.follower.run(ctx, refresh)
+	}
+	if strings.HasPrefix(client.Code(err), "23") { // an outer join can give a value that its domain lets nobody store
+		if err := w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE", refresh); err != nil {
+			return false, err
+		}
+		return compare()
 	}
 	if err != nil {
 		return false, err
