@@ -53,7 +53,7 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
-	if c.isForcedToCall(f) || f.whole.ReadsEstimates() || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) {
+	if c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) {
 		return true
 	}
 	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
@@ -162,7 +162,7 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 		return false
 	case u.CallsSteadily && f.Volatility == Volatile: // and gives each statement its snapshot
 		return false
-	case site.ReadsEstimates(): // and sums the shards'
+	case site.ReadsEstimates() && c.callsForEstimates(f): // and sums the shards'
 		return false
 	case f.looksUpIDs && at.rows != nil && typing{c, site, f}.castsToObject():
 		return false

@@ -1,6 +1,7 @@
 package confine
 
 import (
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -32,7 +33,7 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 		sources = slices.DeleteFunc(sources, func(s *scope.Source) bool {
 			return slices.ContainsFunc(bound.Views, func(v scope.View) bool { return v.Holds(s) && !v.Is(s) })
 		})
-		unsure := slices.ContainsFunc(sources, func(s *scope.Source) bool { return p.hidesColumns(s, path) })
+		unsure := slices.DeleteFunc(slices.Clone(sources), func(s *scope.Source) bool { return !p.hidesColumns(s, path) })
 		return func(name *pg.Node) routine.Meaning {
 			parts := tree.Strings(name.GetColumnRef().GetFields())
 			_, isLabel := bound.Positions[name]
@@ -41,13 +42,15 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 				return routine.Label
 			case len(parts) == 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return givesColumn(s, parts[0]) }) && bound.Columns[name.GetColumnRef()] != nil:
 				return routine.Column
+			case len(parts) == 1 && len(unsure) == 1 && classLacks(unsure[0], parts[0]) && isOfOrNone(bound.Columns[name.GetColumnRef()], unsure[0]):
+				return routine.NoColumn
 			case len(parts) == 1 && isGuessed(bound.Columns[name.GetColumnRef()], parts[0]):
 				return routine.MaybeColumn
 			case bound.Columns[name.GetColumnRef()] != nil:
 				return routine.Column
 			case len(parts) > 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return s.Name == parts[0] && (s.Open || tree.IsStar(name)) }):
 				return routine.Column
-			case len(parts) == 1 && unsure:
+			case len(parts) == 1 && len(unsure) > 0:
 				return routine.MaybeColumn
 			}
 			return routine.NoColumn
@@ -79,3 +82,14 @@ func (p *proof) hidesColumns(s *scope.Source, path catalog.Path) bool {
 		return slices.ContainsFunc(p.catalog.Functions(path, schema, name), func(f *catalog.Function) bool { return !f.Builtin() })
 	}))
 }
+
+// classColumn matches the columns of pg_class.
+var classColumn = regexp.MustCompile(`^(oid|tableoid|ctid|[xc]m(in|ax)|rel(name|namespace|(of)?type|owner|am|filenode|tablespace|pages|tuples|all\w+|toastrelid|` +
+	`has\w+|is\w+|persistence|kind|natts|checks|(force)?rowsecurity|replident|rewrite|frozenxid|minmxid|acl|options|partbound))$`)
+
+// classLacks reports whether a source is pg_class, and a name means nothing in that.
+func classLacks(s *scope.Source, name string) bool {
+	return s.Relation == nil && s.Table.GetRelname() == "pg_class" && s.Table.Alias.GetColnames() == nil && name != s.Name && !classColumn.MatchString(name)
+}
+
+func isOfOrNone(c *scope.Column, s *scope.Source) bool { return c == nil || c.Source == s }
