@@ -2,6 +2,7 @@ package lockrule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -28,6 +29,8 @@ func inSavepoint(sql string) *action { return &action{sql: "SAVEPOINT s; " + sql
 
 func nestedRowLocks() []*action {
 	const lock, change, child = "SELECT n FROM @gate" + row1 + " FOR UPDATE", "UPDATE @gate SET n = n + 1" + row1, "INSERT INTO @child VALUES (@k, 1)"
+	// After this a function runs on the gate's shard, and so takes its lock on the backend that waits for its call.
+	const beside = "SELECT FROM @gate" + row2 + " FOR KEY SHARE; "
 	return []*action{
 		{sql: lock},
 		{sql: child},
@@ -35,10 +38,11 @@ func nestedRowLocks() []*action {
 		{sql: "SELECT id FROM @gate" + row1 + " FOR KEY SHARE"},
 		{sql: "SELECT @sell(@k)"},
 		{sql: "SELECT @try_sell(@k)"},
+		{sql: beside + "SELECT @try_sell(@k)"},
 		{sql: "SELECT @leave(@k)"},
 		inSavepoint(lock),
 		inSavepoint(child),
-		inSavepoint("SELECT @sell(@k)"),
+		{sql: beside + inSavepoint("SELECT @sell(@k)").sql},
 		{sql: change + "; " + lock},
 		{sql: change + "; DELETE FROM @gate" + row1},
 		{sql: change + "; UPDATE @gate SET id = 5" + row1},
@@ -75,10 +79,19 @@ func playNested(t *testing.T, p placement, all []*action) {
 	f.refillMore, o.refillMore = nestedRefill, nestedRefill
 	random := rand.New(rand.NewPCG(*seed, uint64(len(p))))
 	scenarios := table(o, all, random)
+	// A holder that has left before the lock is asked for shows only in the WAL.
+	for _, s := range slices.Clone(scenarios) {
+		if s.variant == telling {
+			s.order = beforeLock
+			scenarios = append(scenarios, s)
+		}
+	}
 	// Few of these actions' pairs are drawn among those that share no lock, so each also meets a stranger.
-	stranger := &action{sql: "SELECT n FROM @gate" + row2 + " FOR UPDATE"}
+	stranger := &action{sql: "SELECT n FROM @gate" + row2 + " FOR NO KEY UPDATE"}
 	for _, a := range all {
-		scenarios = append(scenarios, scenario{stranger, a, variant{readCommitted, readsOther, afterLock, inTransaction}})
+		for _, level := range []level{readCommitted, repeatableRead} {
+			scenarios = append(scenarios, scenario{stranger, a, variant{level, readsOther, afterLock, inTransaction}})
+		}
 	}
 	playAll(t, f, o, scenarios)
 }

@@ -33,7 +33,7 @@ func TestLocksThatCodeGivesUp(t *testing.T) {
 		{"try undone", "SELECT pg_advisory_xact_lock(7, 8)", undone("PERFORM pg_try_advisory_xact_lock(7, 8);"), "SELECT pg_advisory_xact_lock(8)"},
 		{"table's lock undone", "UPDATE events SET id = 1", undone("LOCK events;"), "SELECT"},
 		{"dynamic table's lock undone", "UPDATE events SET id = 1", undone("EXECUTE 'LOCK events';"), ""},
-		{"dynamic row's lock undone", "SELECT FROM events FOR UPDATE", undone("EXECUTE 'SELECT FROM events FOR UPDATE';"), "SELECT"},
+		{"dynamic row's lock undone", "SELECT FROM events FOR KEY SHARE", undone("EXECUTE 'SELECT FROM events FOR UPDATE';"), "SELECT"},
 	} {
 		t.Run(k.name, func(t *testing.T) {
 			holder.Run("CREATE OR REPLACE FUNCTION taken() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN %s RETURN n; END$$", k.body)

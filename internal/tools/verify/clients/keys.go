@@ -42,6 +42,7 @@ var (
 	depart     = client.NewStatement(`WITH gone AS (DELETE FROM verify_members WHERE name = $1 RETURNING writers)
 		INSERT INTO verify_departed SELECT unnest(writers) FROM gone`)
 	touchMember = client.NewStatement("UPDATE verify_members SET writers = writers WHERE name = $1")
+	awaitPasses = client.NewStatement("SELECT pg_sleep(0.05)")
 	// countBreaches adds up duplicates, orphans and the imbalance of the books.
 	countBreaches = client.NewStatement(`SELECT (SELECT count(*) - count(DISTINCT name) FROM verify_members)
 		+ (SELECT count(*) FROM verify_passes WHERE NOT EXISTS (SELECT FROM verify_members WHERE name = member)) + ` + imbalanceSQL)
@@ -72,7 +73,7 @@ func (w *worker) contention() []step {
 	case choice < 5:
 		t, write = w.newTxn("departure"), step{statement: depart, args: []int64{name}}
 		if choice == 3 { // which leaves the locks of new passes on an older version of the row
-			return w.explicit(t, false, []step{w.read(w.cells(1)[0]), {statement: touchMember, args: write.args}, write})
+			return w.explicit(t, false, []step{w.read(w.cells(1)[0]), {statement: awaitPasses}, {statement: touchMember, args: write.args}, write})
 		}
 	case choice < 7:
 		t, write = w.newTxn("insert of a pass"), step{statement: insertPass, args: []int64{club, name}}
