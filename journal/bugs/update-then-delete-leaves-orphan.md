@@ -8,6 +8,6 @@
 
 **Fix.** It first follows them through updates that have not committed.
 
-**Test.** `TestTakersInCodeAndThroughKeys/own_update` in `test/lockrule`.
+**Test.** `TestTakersInCodeAndThroughKeys/own_update` in `test/lockrule`. The generated table shows it once the holder has left before the lock is asked for. `sluice verify` catches it when planted, but only since a client does nothing but add children.
 
 **Cost.** An examination walks the events of all open transactions, which the history's limit bounds. It was not timed.

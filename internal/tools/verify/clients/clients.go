@@ -167,7 +167,7 @@ func (l *Load) specialists() []func(*worker, context.Context) {
 	}
 	if l.env.Layout.System == drive.Sluice {
 		jobs = append(jobs, slices.Repeat([]func(*worker, context.Context){(*worker).contend}, joiners)...)
-		jobs = append(jobs, (*worker).sellSerially, (*worker).sellSerially)
+		jobs = append(jobs, (*worker).issuePasses, (*worker).sellSerially, (*worker).sellSerially)
 	}
 	if l.BulkMB > 0 {
 		jobs = append(jobs, (*worker).loadBulk)

@@ -59,6 +59,15 @@ func (w *worker) contend(ctx context.Context) {
 	w.repeat(ctx, w.index, joinEvery, func() { w.submit(ctx, &w.home, w.contention()) })
 }
 
+// issuePasses keeps new children coming, so that some fall between a departure's snapshot and its update.
+func (w *worker) issuePasses(ctx context.Context) {
+	w.repeat(ctx, w.index, 2*joinEvery, func() {
+		t := w.newTxn("insert of a pass")
+		t.MayViolate, t.PerStatement = "23503", true
+		w.submit(ctx, &w.home, []step{{statement: insertPass, args: []int64{w.rand.Int64N(w.width), w.rand.Int64N(names)}, txn: t, ends: true}})
+	})
+}
+
 func (w *worker) contention() []step {
 	club, name := w.rand.Int64N(w.width), w.rand.Int64N(names)
 	var t *history.Txn
