@@ -70,5 +70,10 @@ func (v *Values[T]) Stuck() (label T, stuck bool) {
 	if len(waiting) == 0 {
 		return label, false
 	}
-	return waiting[slices.Min(slices.Collect(maps.Keys(waiting)))][0].label, true
+	// A shard may only be waiting for others that wait for each other. This many steps end among those.
+	shard := slices.Min(slices.Collect(maps.Keys(waiting)))
+	for range len(waiting) {
+		shard = waiting[shard][0].giver.Shard
+	}
+	return waiting[shard][0].label, true
 }

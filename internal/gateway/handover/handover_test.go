@@ -44,3 +44,17 @@ func TestRowsAreStuckOnlyIfNoOrderServes(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLabelIsOfAValueInTheCycle(t *testing.T) {
+	var v Values[string]
+	a, b := Turn{Shard: 1}, Turn{Shard: 2}
+	v.Free(1, a)
+	v.Free(2, b)
+	v.Free(3, a)
+	v.Take(3, Turn{}, "bystander")
+	v.Take(2, a, "swapped")
+	v.Take(1, b, "swapped")
+	if label, _ := v.Stuck(); label != "swapped" {
+		t.Errorf("got %q", label)
+	}
+}
