@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -164,4 +166,19 @@ func TestWhatDiffersByDesignCanBeAccepted(t *testing.T) {
 	m.fails("--switch", "--accept 'generated columns of public.users'", "left behind: the membership of analyst")
 	m.must("--switch", "--accept=generated columns of public.users")
 	cluster.Want("ANN; 2|14", "SELECT folded FROM users; SELECT count(*), sum(tenant) FROM orders")
+}
+
+func TestACrashOfTheOldServerForgetsNoMigration(t *testing.T) {
+	m, old, _ := start(t, "CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY", "")
+	m.pause()
+	old.Run("ALTER TABLE t FORCE ROW LEVEL SECURITY")
+	witness := testcluster.Dial(t, m.from)
+	// The server answers a backend's death by ending all others, and recovers as from any crash.
+	testcluster.Check(t, syscall.Kill(old.Int("SELECT pg_backend_pid()"), syscall.SIGKILL))
+	testcluster.Eventually(t, "the server has crashed", func() bool { _, err := witness.Try("SELECT"); return err != nil })
+	testcluster.Eventually(t, "the server is back", func() bool {
+		conn, err := pgconn.Connect(t.Context(), m.from)
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+	m.fails("--switch", "schema has changed (ALTER TABLE public.t)")
 }
