@@ -240,6 +240,10 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 		return
 	}
 	results, _ := c.resultTypes(f)
+	var whole string
+	if row := c.TypeByOID(f.Result); row != nil && row.Kind == Composite && len(row.Fields) == 1 {
+		whole = c.TypeName(f.Result).String()
+	}
 	var announced []string
 	if f.OID == 0 { // a DO block
 		common := c.CarriedSettings()
@@ -247,7 +251,7 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 	}
 	code := f.layout().With(routine.Calling{
 		Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], f.defersOn),
-		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet,
+		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
 	if code.Text() != f.whole.Text() {

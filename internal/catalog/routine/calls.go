@@ -58,6 +58,8 @@ type Calling struct {
 	// Results has the SQL of the types that an SQL function's last statement must give, and Set says that it gives all its rows.
 	Results []string
 	Set     bool
+	// Whole is the SQL of its result's type, if that is a row of one field.
+	Whole string
 }
 
 // Without returns the code that is left to the shard when some sites call. What they give is not known to it.
@@ -170,12 +172,16 @@ func (s *Site) result(bound Bound, how *Calling, ofSet Want) string {
 	if how.Set {
 		want = ofSet
 	}
-	if want == WantEach {
-		return fmt.Sprintf("SELECT sluice_answer.* FROM sluice.call_for_cursor(%s, ARRAY[%s]) AS sluice_cursor (name, remaining), "+
-			"sluice.next_row(sluice_cursor.name, sluice_cursor.remaining) AS sluice_answer (%s)", s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
+	whole := "NULL"
+	if how.Whole != "" {
+		whole = "pg_catalog.pg_typeof(NULL::" + how.Whole + ")"
 	}
-	return fmt.Sprintf("SELECT * FROM sluice.call_for_rows(%s, ARRAY[%s]) AS sluice_answer (%s)",
-		s.arguments(want, bound, how), strings.Join(types, ", "), strings.Join(columns, ", "))
+	arguments := fmt.Sprintf("%s, ARRAY[%s], %s", s.arguments(want, bound, how), strings.Join(types, ", "), whole)
+	if want == WantEach {
+		return fmt.Sprintf("SELECT sluice_answer.* FROM sluice.call_for_cursor(%s) AS sluice_cursor (name, remaining), "+
+			"sluice.next_row(sluice_cursor.name, sluice_cursor.remaining) AS sluice_answer (%s)", arguments, strings.Join(columns, ", "))
+	}
+	return fmt.Sprintf("SELECT * FROM sluice.call_for_rows(%s) AS sluice_answer (%s)", arguments, strings.Join(columns, ", "))
 }
 
 // arguments returns those of sluice.call.

@@ -341,22 +341,35 @@ BEGIN
   RETURN answer.value;
 END $$;
 
+-- Whole is the result's type if that is a row of one field. The answer's column may then be either, and a row is taken apart.
+CREATE FUNCTION sluice.call_for_fields(statement text, want text, steady boolean, arguments json, settings text[], whole regtype) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  answer CONSTANT pg_catalog.text := sluice.call(statement, want, steady, arguments, settings);
+  is_whole boolean;
+BEGIN
+  IF whole IS NOT NULL THEN
+    EXECUTE pg_catalog.format('SELECT pg_catalog.oideq(pg_catalog.pg_typeof((SELECT c FROM (%s) AS answer (c) WHERE false)), $1)', answer) INTO is_whole USING whole;
+  END IF;
+  RETURN CASE WHEN is_whole THEN pg_catalog.format('%s SELECT (c).* FROM (%s) AS answer (c)', pg_catalog.substring(answer, '^/[*] [0-9]+ [*]/'), answer) ELSE answer END;
+END $$;
+
 CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT format('SELECT %s FROM (%s) AS answer (%s)', string_agg('c' || n || '::' || format_type(type, -1), ', ' ORDER BY n), answer, string_agg('c' || n, ', ' ORDER BY n))
     FROM unnest(types) WITH ORDINALITY AS t (type, n));
 END $$;
 
-CREATE FUNCTION sluice.call_for_rows(statement text, want text, steady boolean, arguments json, settings text[], types regtype[]) RETURNS SETOF record LANGUAGE plpgsql AS $$
+CREATE FUNCTION sluice.call_for_rows(statement text, want text, steady boolean, arguments json, settings text[], types regtype[], whole regtype)
+  RETURNS SETOF record LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN QUERY EXECUTE sluice.cast_answer(sluice.call(statement, want, steady, arguments, settings), types);
+  RETURN QUERY EXECUTE sluice.cast_answer(sluice.call_for_fields(statement, want, steady, arguments, settings, whole), types);
 END $$;
 
 -- The same for an answer whose rows must not be computed before they are taken. It gives a cursor once for each, to be read with next_row.
-CREATE FUNCTION sluice.call_for_cursor(statement text, want text, steady boolean, arguments json, settings text[], types regtype[])
+CREATE FUNCTION sluice.call_for_cursor(statement text, want text, steady boolean, arguments json, settings text[], types regtype[], whole regtype)
   RETURNS TABLE (name refcursor, remaining integer) LANGUAGE plpgsql AS $$
 DECLARE
-  answer CONSTANT pg_catalog.text := sluice.call(statement, want, steady, arguments, settings);
+  answer CONSTANT pg_catalog.text := sluice.call_for_fields(statement, want, steady, arguments, settings, whole);
 BEGIN
   FOR n IN REVERSE pg_catalog.split_part(answer, ' ', 2)::integer .. 1 LOOP
     IF name IS NULL THEN

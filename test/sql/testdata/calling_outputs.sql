@@ -30,3 +30,18 @@ CREATE PROCEDURE last_order(who int, OUT n int, OUT o orders) LANGUAGE plpgsql A
 CREATE FUNCTION bills() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r item; o orders; n int; BEGIN FOR i IN 1..5 LOOP
   r.name := i; CALL add_total(i, r); CALL last_order(i, n, o); RETURN NEXT concat(r, n, o); END LOOP; END $$
 SELECT * FROM bills()
+
+-- An SQL function may give a row of one field whole, or as that field.
+CREATE TABLE tags (name text)
+sluice: SELECT create_distributed_table('tags', 'name')
+INSERT INTO tags VALUES ('jazz'), ('rock'), ('folk')
+CREATE FUNCTION whole_tags() RETURNS SETOF tags LANGUAGE sql AS 'SELECT g FROM tags g'
+CREATE FUNCTION tag_names() RETURNS SETOF tags LANGUAGE sql AS 'SELECT name FROM tags'
+CREATE FUNCTION first_tag() RETURNS tags LANGUAGE sql AS 'SELECT g FROM tags g ORDER BY name'
+CREATE FUNCTION tag_text() RETURNS text LANGUAGE sql AS 'SELECT g FROM tags g ORDER BY name'
+CREATE FUNCTION counted(g tags) RETURNS tags LANGUAGE plpgsql AS 'BEGIN UPDATE orders SET amount = amount + 1; RETURN g; END'
+CREATE FUNCTION counted_tags() RETURNS SETOF tags LANGUAGE sql AS 'SELECT counted(g) FROM tags g ORDER BY name'
+SELECT * FROM whole_tags() UNION ALL SELECT * FROM tag_names()
+SELECT first_tag(), tag_text()
+SELECT counted_tags() LIMIT 2
+TABLE orders
