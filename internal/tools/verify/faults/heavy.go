@@ -89,10 +89,7 @@ func largeSort(ctx context.Context, j *Injector) error {
 
 // fillTogether leaves all members of shard 0 little room, and runs a statement that would fill any disk. The shard must go on within that room.
 func fillTogether(ctx context.Context, j *Injector) (err error) {
-	const (
-		room      = 400 << 20
-		statement = "CREATE TABLE verify_endless AS SELECT repeat(md5(g::text), 58) FROM (SELECT generate_series(n, 1000000000) g FROM verify_heavy) numbers"
-	)
+	const room = 200 << 20
 	j.fault.Nodes = j.membersOf(0)
 	for _, name := range j.fault.Nodes {
 		undo, failure := j.leaveRoom(j.Cluster.NodeDir(name), room)
@@ -103,12 +100,20 @@ func fillTogether(ctx context.Context, j *Injector) (err error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, 2*recoveryLimit)
 	defer cancel()
-	ended, err := j.startHeavy(limited, statement)
-	if err != nil {
-		return err
-	}
-	if got := <-ended; ctx.Err() == nil && got != "53100" {
-		j.Stuck = append(j.Stuck, "a table that is larger than the disks gave "+got+", and not 53100")
+	// CREATE TABLE AS would keep the clients' DDL waiting.
+	for _, step := range []struct{ sql, want string }{
+		{"CREATE TABLE IF NOT EXISTS verify_endless (pad text)", fmt.Sprint(nil)},
+		{"INSERT INTO verify_endless SELECT repeat(md5(g::text), 58) FROM (SELECT generate_series(n, 1000000000) g FROM verify_heavy) numbers", "53100"},
+		{"TRUNCATE verify_endless", fmt.Sprint(nil)},
+	} {
+		ended, err := j.startHeavy(limited, step.sql)
+		if err != nil {
+			return err
+		}
+		if got := <-ended; ctx.Err() == nil && got != step.want {
+			j.Stuck = append(j.Stuck, fmt.Sprintf("on disks with little room, %.26s gave %s, and not %s", step.sql, got, step.want))
+			return nil
+		}
 	}
 	j.awaitShard(ctx, 0, j.load.Now())
 	return nil
