@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestWhatDiffersByDesignCanBeAccepted` in `test/movein` has the last two rows, and `TestACrashOfTheOldServerForgetsNoMigration` the first. The refresh and the renamed schema have no test yet.
+**Test.** `TestWhatDiffersByDesignCanBeAccepted` in `test/movein` has the last two rows, and `TestACrashOfTheOldServerForgetsNoMigration` the first. The others are `TestARefreshThatCommitsDuringASwitchComesAlong` and `TestAMigrationBesideTheFenceLeavesItLifted`.

@@ -182,3 +182,45 @@ func TestACrashOfTheOldServerForgetsNoMigration(t *testing.T) {
 	})
 	m.fails("--switch", "schema has changed (ALTER TABLE public.t)")
 }
+
+// awaitingWriters is true while an import waits for transactions that were open.
+const awaitingWriters = "SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'sluice import' AND query ~ 'AND xid = ANY'"
+
+func TestARefreshThatCommitsDuringASwitchComesAlong(t *testing.T) {
+	m, old, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t; CREATE UNIQUE INDEX ON total (count);
+		INSERT INTO t VALUES (1)`, "")
+	m.pause()
+	writer, job := testcluster.Dial(t, m.from), testcluster.Dial(t, m.from)
+	writer.Run("BEGIN; INSERT INTO t VALUES (2)")
+	_, wait := m.until("following", "--switch")
+	old.Await("t", awaitingWriters)
+	job.Run("BEGIN; REFRESH MATERIALIZED VIEW CONCURRENTLY total")
+	writer.Run("COMMIT")
+	old.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE query ~ '^CREATE_REPLICATION_SLOT'")
+	job.Run("COMMIT")
+	t.Log(wait())
+	cluster.Want("1", "TABLE total")
+}
+
+func TestAMigrationBesideTheFenceLeavesItLifted(t *testing.T) {
+	m, old, _ := start(t, "CREATE TABLE t (id int PRIMARY KEY); CREATE SCHEMA billing; CREATE SEQUENCE billing.numbers", "")
+	m.pause()
+	holder, migration := testcluster.Dial(t, m.from), testcluster.Dial(t, m.from)
+	// This makes no writer, and keeps the fence from being raised.
+	holder.Run("BEGIN; SELECT pg_advisory_xact_lock(1)")
+	old.Run(`SET session_replication_role = replica; SET application_name = 'sluice import';
+		CREATE FUNCTION sluice_import.hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1); END';
+		CREATE EVENT TRIGGER hold ON ddl_command_start WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION sluice_import.hold(); ALTER EVENT TRIGGER hold ENABLE REPLICA; RESET ALL`)
+	_, wait := m.until("catching up", "--switch")
+	old.Await("t", "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+	// Its note is a function too, and would wait likewise.
+	old.Run("SET session_replication_role = replica; SET application_name = 'sluice import'; DROP EVENT TRIGGER hold; RESET ALL")
+	migration.Run("BEGIN; ALTER SCHEMA billing RENAME TO accounting")
+	holder.Run("COMMIT")
+	old.Await("t", awaitingWriters)
+	migration.Run("COMMIT")
+	if said := wait(); strings.Contains(said, "switched") {
+		t.Error(said)
+	}
+	old.Want("1", "INSERT INTO t VALUES (1); SELECT nextval('accounting.numbers')")
+}
