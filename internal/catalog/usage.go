@@ -167,7 +167,8 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 	return u
 }
 
-var lockCommand = regexp.MustCompile(`(?i)\b(lock|truncate)\s`)
+// lockCommand finds those words where a statement can begin: in a string, or after another statement or a comment.
+var lockCommand = regexp.MustCompile(`(?im)(^|['$;]|\*/|\\n)\s*(lock|truncate)\b`)
 
 // followsPath reports whether the search path decides which table or function a name in code means.
 func (c *Catalog) followsPath(code *routine.Code) bool {
@@ -225,7 +226,7 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	if t.Locked {
 		how.touch |= Locks
 	}
-	if code.LocksTables && (t.Excludes || t.Written && !t.Inserted) {
+	if truncated := t.Written && !t.Inserted && !t.Deleted && t.Assigned == nil; code.LocksTables && (t.Excludes || truncated) {
 		how.touch |= Shuts
 	}
 	how.excludes = t.Excludes

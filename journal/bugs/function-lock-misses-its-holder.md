@@ -12,10 +12,12 @@
 | --- | --- |
 | Count such code as taking every advisory lock | Transactions on different keys would restart each other. |
 | Note the key in a setting | A handler's rollback undoes that too. |
-| Count all dynamic SQL with a handler as `LOCK` | Any concurrent write would restart it. Only a body with the word does, so a `LOCK` that comes as an argument and is rolled back still misses plain writers. |
+| Count all dynamic SQL with a handler as `LOCK` | Any concurrent write would restart it. Only a body in which a string or line begins with the word does, so a `LOCK` that comes as an argument and is rolled back still misses plain writers. |
 
 PostgreSQL flushes its output with each notice. At first that had earlier rows judged before the locks were listed, and `test/disjoint` got needless restarts.
 
+A model testing the fix found three more: the word "lock" in a message counted as `LOCK`, a `TRUNCATE` claimed the tables that its function only updates, and the limit of locks was 1,024. It also timed 300,000 locks at 2.5 s in place of 0.15 s, once, on a loaded machine.
+
 **Test.** `TestLocksThatCodeGivesUp` in `test/lockrule`, with a holder and a stranger for each kind.
 
-**Cost.** A call of PL/pgSQL and a notice for each advisory lock. A statement that takes over 1,024 counts as taking all. Code with `LOCK` and a handler counts as taking `ACCESS EXCLUSIVE`, on all tables if the `LOCK` is dynamic.
+**Cost.** A call of PL/pgSQL and a notice for each advisory lock. A statement that takes over 8,192 counts as taking all. Code with `LOCK` and a handler counts as taking `ACCESS EXCLUSIVE`, on all tables if the `LOCK` is dynamic.

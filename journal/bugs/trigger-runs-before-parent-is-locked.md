@@ -13,3 +13,5 @@ The first version restarted after every such holder, and held a call's keys agai
 **Test.** `TestTakersInCodeAndThroughKeys` and `TestLocksOfKeysAcrossShards` in `test/lockrule`.
 
 **Cost.** A round trip after such a holder. If it has changed what the code read, a `READ COMMITTED` transaction gets 40001 where PostgreSQL only waits.
+
+**Still open.** A model testing this fix found two needless restarts. The reads of `BEFORE` triggers count, although PostgreSQL runs those before the lock too. And whoever frees any range of an exclusion constraint counts as a holder. Both are kept, since the old bug stored wrong rows.

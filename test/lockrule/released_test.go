@@ -28,7 +28,10 @@ func TestLocksThatCodeGivesUp(t *testing.T) {
 		{"tried", "SELECT pg_advisory_xact_lock(-1, -2)", "IF pg_try_advisory_lock(-1, -2) THEN " + count + "PERFORM pg_advisory_unlock_all(); END IF;", "SELECT pg_advisory_xact_lock(-2, -1)"},
 		{"shared", "SELECT pg_advisory_xact_lock(7)", "PERFORM pg_advisory_lock_shared(7);" + count + "PERFORM pg_advisory_unlock_shared(7);", "SELECT pg_advisory_xact_lock_shared(7)"},
 		{"holder unlocks too", "SELECT taken()", "PERFORM pg_advisory_lock(7);" + count + "PERFORM pg_advisory_unlock(7);", "SELECT pg_advisory_xact_lock(8)"},
-		{"among many", "SELECT pg_advisory_xact_lock(2000)", "PERFORM pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 2000) g;" + count, ""},
+		{"among many", "SELECT pg_advisory_xact_lock(9000)", "PERFORM pg_advisory_lock(g), pg_advisory_unlock(g) FROM generate_series(1, 9000) g;" + count, ""},
+		{"among fewer", "SELECT pg_advisory_xact_lock(1100)", "PERFORM pg_advisory_xact_lock(g) FROM generate_series(1, 1100) g;" + count, "SELECT pg_advisory_xact_lock(0)"},
+		{"the word in a message", "SELECT pg_advisory_xact_lock(7)", undone("EXECUTE 'SELECT pg_advisory_xact_lock(7)'; RAISE DEBUG 'could not lock it';"), "SELECT"},
+		{"truncation undone", "UPDATE events SET id = 1", undone("TRUNCATE events; UPDATE sales SET n = DEFAULT WHERE false;"), "SELECT"},
 		{"advisory lock undone", "SELECT pg_advisory_xact_lock(7)", undone("PERFORM pg_advisory_xact_lock(7);"), "SELECT pg_advisory_xact_lock(8)"},
 		{"try undone", "SELECT pg_advisory_xact_lock(7, 8)", undone("PERFORM pg_try_advisory_xact_lock(7, 8);"), "SELECT pg_advisory_xact_lock(8)"},
 		{"table's lock undone", "UPDATE events SET id = 1", undone("LOCK events;"), "SELECT"},
@@ -136,4 +139,21 @@ func TestACursorsVolatileFunctionSeesLaterCommits(t *testing.T) {
 	reader.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", "DECLARE c CURSOR FOR SELECT price() FROM generate_series(1, 2)", "FETCH c")
 	other.Run("UPDATE prices SET n = 20")
 	testcluster.KnownBug(t, "cursor-function-stays-stale", reader.Int("FETCH c") == 10)
+}
+
+func TestABeforeTriggerThatReadsItsLockedParent(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	holder, taker, watcher := c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)
+	holder.Run(`CREATE TABLE products (id int PRIMARY KEY, stock int); CREATE TABLE lines (id int, product int REFERENCES products);
+		SELECT create_distributed_table('products', 'id'); SELECT create_distributed_table('lines', 'id'); INSERT INTO products VALUES (1, 5);
+		CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM products WHERE id = NEW.product; RETURN NEW; END';
+		CREATE TRIGGER look BEFORE INSERT ON lines FOR EACH ROW EXECUTE FUNCTION look()`)
+	holder.RunEach("BEGIN; SELECT FROM products WHERE id = 1 FOR UPDATE", "UPDATE products SET stock = 4 WHERE id = 1")
+	taker.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM lines")
+	id := taker.ID()
+	answer := taker.Start("INSERT INTO lines VALUES (7, 1)")
+	watcher.AwaitBlocked(id)
+	holder.Run("COMMIT")
+	_, err := answer()
+	testcluster.KnownBug(t, "before-trigger-restarts-read-committed", testcluster.SQLState(err) == restart)
 }
