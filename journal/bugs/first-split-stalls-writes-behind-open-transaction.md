@@ -1,6 +1,6 @@
 # The first split held a table's writers behind an idle transaction
 
-Found by a model testing the fix of [first-split-loses-function-writes](first-split-loses-function-writes.md), which caused it.
+Found by a model testing the fix of [the first split's lost writes](undone-alter-leaves-stale-body.md), which caused it.
 
 ## How it showed
 

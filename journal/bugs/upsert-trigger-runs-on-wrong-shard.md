@@ -21,3 +21,5 @@ Those calls are made for plain inserts too, since a function has one body. Their
 ## Test
 
 `global_key_triggers.sql` in `test/sql`.
+
+A model testing the fix measured its cost. The trigger calls for every insert, and not only for an upsert. With a global key and a `BEFORE INSERT` trigger that reads its own key's rows, 5,000 rows took 59 s in place of 0.6 s, on a crowded machine.

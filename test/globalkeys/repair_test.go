@@ -68,3 +68,20 @@ func TestARowMovesBackWhileASplitHasLeftItsCopy(t *testing.T) {
 	}
 	s.Want("3", "SELECT count(*) FROM (TABLE tasks UNION ALL TABLE pages) moved WHERE team = 1")
 }
+
+func TestASnapshotFromBeforeAReindexMissesNoRow(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 3})
+	s, older := c.Session(t, 0), c.Session(t, 1)
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); CREATE TABLE log (n int)", "SELECT create_distributed_table('users', 'id')",
+		"INSERT INTO users SELECT g, 'u' || g FROM generate_series(1, 9) g")
+	for id := 1; id <= 9; id++ {
+		older.Run("BEGIN; SELECT count(*) FROM log")
+		s.Run("REINDEX TABLE users")
+		got, err := older.Try("SELECT count(*) FROM users WHERE email = 'u%d'", id)
+		if got != "1" && testcluster.SQLState(err) != "40001" {
+			t.Errorf("user %d gave %q and %v", id, got, err)
+		}
+		older.Run("ROLLBACK")
+		older.Want("1", "SELECT count(*) FROM users WHERE email = 'u%d'", id)
+	}
+}

@@ -164,7 +164,7 @@ BEGIN
     ), wanted AS (
       SELECT relation, ('Placement_sluice_of_' || atttypid)::name AS tgname, attname, atttypid
       FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
-      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 7 = 7)
+      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 7 = 7 AND tgfoid <> 'pg_sluice.cue'::regproc)
         OR relation IN (SELECT oid FROM reached)
     ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
     SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)

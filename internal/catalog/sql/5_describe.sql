@@ -193,7 +193,9 @@ BEGIN
       UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
     'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1),
     'Storage', c.relfilenode::bigint));
-  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(d::text, 0) & 9223372036854775807);
+  -- A key's entries that are made anew are in a new table, which an older snapshot finds empty.
+  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, (SELECT string_agg(to_regclass(pg_sluice.entries(key))::oid::text, ' ' ORDER BY key)
+    FROM sluice.key_triggers WHERE tgrelid = target AND NOT fills)), 0) & 9223372036854775807);
 END $$;
 
 CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

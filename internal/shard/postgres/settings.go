@@ -41,7 +41,7 @@ func ParseSettings(settings []string) (map[string]string, error) {
 		}
 		name, value := strings.ToLower(match[1]), strings.TrimSpace(match[2])
 		if !isAllowed(name, value) {
-			return nil, fmt.Errorf("PostgreSQL setting %s cannot be changed: it is unknown, or Sluice's guarantees depend on it", name)
+			return nil, fmt.Errorf("PostgreSQL setting %s cannot be changed: it is an unrecognized configuration parameter, or Sluice's guarantees depend on it", name)
 		}
 		parsed[name] = value
 	}
