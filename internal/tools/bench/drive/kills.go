@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
@@ -47,7 +49,8 @@ func (k *Kills) AddKills(work *Workload, env *Env) error {
 		return errors.New("--kill-primary needs three members in each shard")
 	}
 	work.Beside = append(work.Beside, func(ctx context.Context) {
-		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), Kills: *k}
+		w := &watch{env: env, ctx: ctx, report: env.Local.Status(ctx), dialer: link.NewDialer(env.Local.Secret), Kills: *k}
+		defer w.dialer.Close()
 		if err := w.run(); err != nil {
 			env.Wrong("killing a node: %v", err)
 		}
@@ -59,6 +62,8 @@ type watch struct {
 	env    *Env
 	ctx    context.Context
 	report health.Report
+	dialer *link.Dialer
+	victim string
 	Kills  // whose times are zero once done
 	// endOutage is set from the primary's kill until the failover has settled.
 	endOutage      func()
@@ -75,11 +80,11 @@ func (w *watch) run() error {
 				return err
 			}
 		case w.primaryAt > 0 && at > w.primaryAt:
-			victim, ok := w.env.Local.Status(w.ctx).Primary(w.env.Layout.Shards - 1)
+			victim, ok := w.lastPrimary()
 			if !ok { // a busy one may not have answered in time
 				continue
 			}
-			w.primaryAt, w.killed, w.endOutage = 0, time.Now(), w.env.Outage()
+			w.primaryAt, w.victim, w.killed, w.endOutage = 0, victim.Name, time.Now(), w.env.Outage()
 			if err := w.kill(victim.Name); err != nil {
 				return err
 			}
@@ -99,6 +104,22 @@ func (w *watch) run() error {
 	return nil
 }
 
+// lastPrimary asks only the last shard's members, on links that stay open. The whole cluster's status waits
+// for its slowest node, which under overload made kills seconds late, and failovers seem seconds longer.
+func (w *watch) lastPrimary() (health.Node, bool) {
+	last := w.env.Layout.Shards - 1
+	var probes sync.WaitGroup
+	for i := range w.report.Nodes {
+		if n := &w.report.Nodes[i]; n.Member != nil && n.Shard == last {
+			if n.Primary = false; n.Name != w.victim {
+				probes.Go(func() { n.Probe(w.ctx, w.dialer) })
+			}
+		}
+	}
+	probes.Wait()
+	return w.report.Primary(last)
+}
+
 func (w *watch) kill(node string) error {
 	w.env.Note("killing %s", node)
 	return w.env.Local.Kill(node)
@@ -106,10 +127,9 @@ func (w *watch) kill(node string) error {
 
 func (w *watch) followFailover() {
 	if w.served.IsZero() {
-		report := w.env.Local.Status(w.ctx)
-		if next, ok := report.Primary(w.env.Layout.Shards - 1); ok {
+		if next, ok := w.lastPrimary(); ok {
 			w.env.Note("%s serves as primary", next.Name)
-			w.report, w.served = report, time.Now()
+			w.served = time.Now()
 			w.env.Observe("failover_ms", w.served.Sub(w.killed).Seconds()*1000)
 		}
 	} else if time.Since(w.served) > settling {
