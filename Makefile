@@ -20,7 +20,7 @@ demo: build
 		"$$(bin/sluice status --dir "$(DEMO_DIR)" | tail -n 1)" "$(DEMO_DIR)"
 
 test-packages:
-	scripts/install-packages iproute2 python3-psycopg python3-asyncpg libpostgresql-jdbc-java haproxy
+	scripts/install-packages iproute2 python3-psycopg python3-asyncpg libpostgresql-jdbc-java haproxy pgbouncer
 	scripts/install-packages sysbench python3-django python3-sqlalchemy python3-alembic python3-psycopg2
 	command -v javac >/dev/null || scripts/install-packages default-jdk-headless
 	command -v npm >/dev/null || scripts/install-packages nodejs npm

@@ -77,3 +77,5 @@ The last run took 22,000 s of processor time, or 11.5 minutes of all cores. So o
 The gateway's sessions have almost no unit tests, so `-race` on those would show nothing. A test that is built with it now builds its nodes so too. A planted race failed the run, and the next run found a real one: the scrub used a directory's descriptor while the node closed it.
 
 Batches also showed a test that passed only while no other had left a distributed table.
+
+`TestNoReadSeesPartOfATransfer` repeats runs of 45 s, each on a new cluster of eight shards, until it has 100,000 reads. Four free cores make 10,000 a run. As the longest test it began first, shared the machine with 31 batches throughout, and twice reached the limit of 30 minutes once all of CI took that long. It now begins last. Its reads, runs and limit are the same.

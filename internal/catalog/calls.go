@@ -31,7 +31,10 @@ func (c *Catalog) addCalls() bool {
 		first = needy
 	}
 	for _, f := range first {
-		c.chooseCalls(f, c.homeOf(f))
+		own, test := f.code, c.homeTest(f)
+		if c.chooseCalls(f, c.homeOf(f)); test != "" && c.usage(f.code, f, nil).Reach == Anywhere {
+			f.code, f.atHome = own, test
+		}
 	}
 	return len(first) > 0
 }
@@ -53,12 +56,27 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
+	return c.needsCallsAtHome(f) || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return c.leavesItsRow(r, f) })
+}
+
+func (c *Catalog) needsCallsAtHome(f *Function) bool {
+	if f.Absent != "" && c.callsForAbsent(f) {
+		return true
+	}
 	if c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) {
 		return true
 	}
 	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
-		return c.leavesItsRow(r, f) || misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
+		return misfit(r, f) != "" && !firesOnEachCopy(r, f) || r.Kind == Distributed && f.Reach == OneKey && c.prover.Stores(c, f, r) != ""
 	})
+}
+
+// firesWhereItCanCall reports whether calls would have none of f's triggers refused.
+func (c *Catalog) firesWhereItCanCall(f *Function) bool {
+	barsCalls := func(other *Relation) bool {
+		return other.Kind == Reference || slices.ContainsFunc(other.Triggers, func(t Trigger) bool { return t.Function == f.OID && (t.Transition || !t.Row) })
+	}
+	return f.Volatility == Volatile && !f.SetsConstraints && f.Sets == nil && !slices.ContainsFunc(c.fired()[f.OID], barsCalls)
 }
 
 // firesOnEachCopy reports whether f decides what a reference table's copies store. It could not call once for them all.
@@ -164,6 +182,8 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 		return false
 	case site.ReadsEstimates() && c.callsForEstimates(f): // and sums the shards'
 		return false
+	case u.Absent != "" && c.callsForAbsent(f): // and knows where temporary tables are
+		return false
 	case f.looksUpIDs && at.rows != nil && typing{c, site, f}.castsToObject():
 		return false
 	case c.readsOwnCopy(f, u.Footprint), site.Tables != nil && c.isForcedToCall(f):
@@ -234,11 +254,21 @@ func (c *Catalog) calledFootprint(far Usage) Footprint {
 	return called
 }
 
-// rewrite gives a function that may call the body which shards should have.
+// rewrite gives a function the body which shards should have, if that takes more than guards.
 func (c *Catalog) rewrite(f *Function, settings []string) {
-	if !f.Calls || f.Reach == Unknown || f.layout == nil || f.layout() == nil {
+	if f.Reach == Unknown || f.layout == nil {
 		return
 	}
+	body := f.wanted
+	if f.Calls && f.layout() != nil {
+		body = c.callingBody(f, settings)
+	}
+	if body = routine.PaceLoops(body, c.loopPaces(f)); body != f.wanted {
+		f.wanted = routine.WithOwnText(body, f.whole.Text())
+	}
+}
+
+func (c *Catalog) callingBody(f *Function, settings []string) string {
 	results, _ := c.resultTypes(f)
 	var whole string
 	if row := c.TypeByOID(f.Result); row != nil && row.Kind == Composite && len(row.Fields) == 1 {
@@ -250,13 +280,14 @@ func (c *Catalog) rewrite(f *Function, settings []string) {
 		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
 	}
 	code := f.layout().With(routine.Calling{
-		Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], f.defersOn),
+		AtHome: f.atHome, Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], f.defersOn),
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
-	if code.Text() != f.whole.Text() {
-		f.wanted = routine.WithOwnText(typing{c, code, f}.guards().Body(), f.whole.Text())
+	if code.Text() == f.whole.Text() {
+		return f.wanted
 	}
+	return typing{c, code, f}.guards().Body()
 }
 
 // carried lists the settings of PostgreSQL that any role may change, less those that travel by other means or hold for a whole transaction.
@@ -307,8 +338,7 @@ func (c *Catalog) resultTypes(f *Function) (names []string, known bool) {
 
 // Block returns a DO block as a function for shard 0, with the body that shard is to run.
 func (c *Catalog) Block(source string) (f *Function, body string) {
-	f = &Function{Name: "inline_code_block", Language: "plpgsql", Source: source, BodyLength: len(source), Volatility: Volatile}
-	f.read()
+	f = newBlock(source)
 	c.deriveValues(f)
 	underived := *f
 	c.deriveBody(f)
@@ -322,11 +352,17 @@ func (c *Catalog) Block(source string) (f *Function, body string) {
 	return f, f.wanted
 }
 
+func newBlock(source string) *Function {
+	f := &Function{Name: "inline_code_block", Language: "plpgsql", Source: source, BodyLength: len(source), Volatility: Volatile}
+	f.read()
+	return f
+}
+
 // restart forgets all that has been derived of f, but for its calls.
 func (f *Function) restart(underived *Function) {
-	chosen, calls, code := f.chosen, f.calls, f.code
+	chosen, calls, code, atHome := f.chosen, f.calls, f.code, f.atHome
 	*f = *underived
-	f.chosen, f.calls, f.code = chosen, calls, code
+	f.chosen, f.calls, f.code, f.atHome = chosen, calls, code, atHome
 }
 
 // Cues are the writes at whose rows a table's hidden triggers wait for their turn, before and after the rows are written.

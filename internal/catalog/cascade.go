@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // Change is some kinds of write to a table.
@@ -98,4 +100,25 @@ func (r *Relation) keyColumns() (names []string) {
 		names = append(names, x.ParentColumns...)
 	}
 	return names
+}
+
+// CascadesOnCopies reports whether a statement writes a reference table whose trigger calls, and its children by a key's action.
+// FiresFirst says that all those triggers come before the actions, by their names.
+func (c *Catalog) CascadesOnCopies(reached []uint32, writes shardwire.Tables) (cascades, firesFirst bool) {
+	firesFirst = true
+	for _, oid := range reached {
+		r := c.relationByOID[oid]
+		isChild := func(other *Relation) bool {
+			return other.cascadesOnShard(r, Update|Delete) && writes.Meets(c.Roots(other.OID))
+		}
+		if r == nil || r.Kind != Reference || !writes.Meets(c.Roots(oid)) || !slices.ContainsFunc(c.relations, isChild) {
+			continue
+		}
+		for _, t := range r.Triggers {
+			if f := c.functionByOID[t.Function]; f != nil && f.Calls && t.On&(Update|Delete) != 0 {
+				cascades, firesFirst = true, firesFirst && t.Row && t.Name < "RI_"
+			}
+		}
+	}
+	return cascades, firesFirst
 }

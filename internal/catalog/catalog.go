@@ -113,6 +113,8 @@ type TemporaryTable struct {
 	Plain bool
 	// Draws says that those may call nextval.
 	Draws bool
+	// Deferrable lists such constraints of all the temporary tables, as SET CONSTRAINTS takes them.
+	Deferrable string
 }
 
 // IsTemporary reports whether a name means one of the transaction's temporary tables.

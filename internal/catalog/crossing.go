@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -24,6 +25,9 @@ type Crossing struct {
 	Depth int
 	// Early says that a shard also checks a parent's deletion against its own children, before a cascade there removes them.
 	Early bool
+	// Overtaking covers the children that Early does not. Overtaken says that the key has one, or its partitions' keys do.
+	Overtaking *Overtaking
+	Overtaken  bool
 }
 
 // IsWatched reports whether shards have the right triggers. A partition that has partitions needs none.
@@ -134,9 +138,18 @@ func (c *Catalog) deriveCrossings() {
 		}
 	}
 	for _, x := range slices.Collect(maps.Values(c.crossings)) {
-		if x.Early = c.mustCheckEarly(x); x.Early {
+		if x.Early, x.Overtaking = c.mustCheckEarly(x), c.overtakingOf(x); x.Early || x.Overtaking != nil {
+			defining := []byte(x.ID)
+			if o := x.Overtaking; o != nil {
+				table, k := c.Declared(x.From.Table, x.ForeignKey)
+				cmp.Or(table.CrossingOf(k.Name), x).Overtaken = true
+				defining = fmt.Appendf(defining, " %t %q", x.Early, o.Cascades)
+				for _, column := range o.Row.Columns {
+					defining = fmt.Appendf(defining, " %q %d", column.Name, column.Base.OID)
+				}
+			}
 			delete(c.crossings, x.ID)
-			x.ID = fmt.Sprintf("%.12x", sha256.Sum256([]byte(x.ID)))
+			x.ID = fmt.Sprintf("%.12x", sha256.Sum256(defining))
 			c.crossings[x.ID] = x
 		}
 	}
@@ -172,6 +185,9 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 			if f := c.functionByOID[t.Function]; x.Acts(kind) && !t.Before && t.On&kind != 0 && f != nil && f.Footprint[x.From.Table.OID]&Reads != 0 {
 				o.Reason = fmt.Sprintf("trigger %s would read %s before the foreign key %s has changed it", t.Name, x.From.Table.Name, x.Name)
 				x.To.Table.obstruct(o)
+			} else if x.Acts(kind) && !t.Before && t.On&kind != 0 && t.Transition && f != nil && c.restores(f, x) {
+				o.Reason = fmt.Sprintf("trigger %s has a transition table, and would add rows before the foreign key %s has acted", t.Name, x.Name)
+				x.To.Table.obstruct(o)
 			}
 		}
 		for _, t := range x.From.Table.Triggers {
@@ -181,6 +197,12 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 			}
 		}
 	}
+}
+
+// restores reports whether f may put a parent back with children, and no call has the key's action run first.
+func (c *Catalog) restores(f *Function, x *Crossing) bool {
+	adds := func(r *Relation) bool { return f.Footprint[r.OID]&Claims != 0 }
+	return f.Footprint[x.Parent]&(Claims|Seizes) != 0 && slices.ContainsFunc(c.ActedOnFrom(x.From.Table), adds)
 }
 
 // precedes reports whether PostgreSQL would run the key's action before a trigger of its parent.

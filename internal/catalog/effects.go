@@ -32,6 +32,8 @@ type Effects struct {
 	Role bool
 	// Asks are the settings that its result may depend on.
 	Asks routine.SettingNames
+	// Absent are the tables that it names outside its calls, and that do not exist.
+	Absent AbsentTables
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Resets says that it may call setval.
@@ -56,6 +58,8 @@ type Effects struct {
 	Rereads bool
 	// Sleeps says that it may call pg_sleep or its kin, as code does that waits for a commit.
 	Sleeps bool
+	// TakesCursor says that it may call a function with a refcursor among its arguments.
+	TakesCursor bool
 	// Folds says that it may call a function that is declared IMMUTABLE and is not, whose result a plan would keep.
 	Folds bool
 	// SetsRole says that it may call a function whose SET clause changes the role.
@@ -83,6 +87,7 @@ func (e *Effects) Add(other Effects) {
 	e.Query = e.Query || other.Query
 	e.Role = e.Role || other.Role
 	e.Asks = e.Asks.With(other.Asks)
+	e.Absent = e.Absent.with(other.Absent)
 	e.Draws = e.Draws || other.Draws
 	e.Resets = e.Resets || other.Resets
 	e.Recalls = e.Recalls || other.Recalls
@@ -98,6 +103,7 @@ func (e *Effects) Add(other Effects) {
 	e.Code = e.Code || other.Code
 	e.Rereads = e.Rereads || other.Rereads
 	e.Sleeps = e.Sleeps || other.Sleeps
+	e.TakesCursor = e.TakesCursor || other.TakesCursor
 	e.Folds = e.Folds || other.Folds
 	e.SetsRole = e.SetsRole || other.SetsRole
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
@@ -120,15 +126,28 @@ func (e Effects) WritesRows(footprint Footprint) bool {
 
 // ClaimShedLocks adds to an Access the locks that such code may take and give up again.
 func (c *Catalog) ClaimShedLocks(a *shardwire.Access, e Effects, f Footprint) {
+	if e.AnyTable {
+		c.claimShedByCallees(a, e.Catches)
+	}
 	switch {
 	case !e.Catches:
-		return
 	case e.BuildsLock:
 		a.Sheds = shardwire.AllTables
 	case e.Excludes:
-		a.Sheds = c.Tables(f, Shuts)
+		a.Sheds.Add(c.Tables(f, Shuts))
 	}
-	a.Waits |= shardwire.If(e.AnyTable, shardwire.Undoes)
+}
+
+// claimShedByCallees is for dynamic SQL. It may call any function, and the handler may be in that one or around it.
+func (c *Catalog) claimShedByCallees(a *shardwire.Access, catches bool) {
+	around := catches || slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Catches && f.AnyTable })
+	a.Waits |= shardwire.If(around, shardwire.Undoes)
+	for _, f := range c.functions {
+		a.Waits |= shardwire.If(f.Catches && f.Writes, shardwire.Undoes)
+		if f.Excludes && (around || f.Catches) {
+			a.Sheds.Add(c.Tables(f.Footprint, Shuts))
+		}
+	}
 }
 
 // Touch is a set of the ways to use a relation's rows.

@@ -153,7 +153,8 @@ func (c *Catalog) addGlobalKeys(r *Relation) {
 func (c *Catalog) ChangesGlobalKeys(f Footprint) bool {
 	for oid, touch := range f {
 		r := c.relationByOID[oid]
-		if r != nil && (r.GlobalKeys != nil && touch&(Claims|Removes) != 0 || r.refers != nil && touch&Claims != 0 || r.referred != nil && touch&Rekeys != 0) {
+		if r != nil && (r.GlobalKeys != nil && touch&(Claims|Removes) != 0 || r.refers != nil && touch&Claims != 0 || r.referred != nil && touch&Rekeys != 0 ||
+			r.notesCascades(f)) {
 			return true
 		}
 	}
@@ -190,12 +191,9 @@ func (t Trigger) proposes() bool { return t.Before && t.Row && t.On&Insert != 0 
 
 // firesElsewhere reports whether an upsert may fire f on the shard of a row in conflict, and f can make up for that by calls.
 func (c *Catalog) firesElsewhere(r *Relation, f *Function) bool {
-	barsCalls := func(other *Relation) bool {
-		return other.Kind == Reference || slices.ContainsFunc(other.Triggers, func(t Trigger) bool { return t.Function == f.OID && (t.Transition || !t.Row) })
-	}
 	return slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return !k.Exclusion && !k.Deferrable }) &&
 		slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.proposes() }) &&
-		f.Volatility == Volatile && !f.SetsConstraints && f.Sets == nil && !slices.ContainsFunc(c.fired()[f.OID], barsCalls)
+		c.firesWhereItCanCall(f)
 }
 
 // leavesItsRow adds that f would miss rows there.
@@ -205,7 +203,10 @@ func (c *Catalog) leavesItsRow(r *Relation, f *Function) bool {
 
 // BoundTrigger names a trigger that is only right on the shard of a proposed row, or returns "".
 func (c *Catalog) BoundTrigger(r *Relation) string {
-	if i := slices.IndexFunc(r.Triggers, func(t Trigger) bool { return t.proposes() && c.roams(t.Function) }); i >= 0 {
+	bound := func(t Trigger) bool {
+		return t.proposes() && c.roams(t.Function) && c.functionByOID[t.Function].atHome == ""
+	}
+	if i := slices.IndexFunc(r.Triggers, bound); i >= 0 {
 		return r.Triggers[i].Name
 	}
 	return ""

@@ -55,6 +55,7 @@ var reasons = map[string]string{
 	"defer_closed_constraints":   "SET CONSTRAINTS ALL does as much, and it runs no user's code",
 	"backend_query":              "it is PostgreSQL's current_query",
 	"suspend_triggers":           "it checks for the rights of sluice",
+	"declared_roles":             "it checks for the rights of sluice",
 	"lock_for_insert":            "it checks the token before it locks",
 	"read_stash":                 "it reads only gathered rows, by a name that cannot be guessed",
 	"muted_publications":         "pg_publication is open too",

@@ -18,15 +18,53 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
 		case isResult:
 			paced[i] = routine.WantEach
-		case s.OfCursor:
+		case s.OfCursor && f.Volatility != Volatile:
 			paced[i] = routine.WantUnfetched
-		case f.Procedure || f.OID == 0:
-			paced[i] = routine.WantBlockLoop
 		default:
 			paced[i] = routine.WantLoop
 		}
 	}
 	return paced
+}
+
+// loopPaces returns the argument of routine.PaceLoops for the body that shards have of f.
+func (c *Catalog) loopPaces(f *Function) (paces []routine.Pace) {
+	if !f.mayLoopAlone() && !f.Calls || f.Volatility != Volatile || f.whole.DDL || f.layout() == nil {
+		return nil
+	}
+	sites := f.layout().Sites
+	for i := range sites {
+		switch s := &sites[i]; {
+		case !s.Loops, s.OfCursor && !f.Calls: // that body still has its cursors
+		case !s.MayBeQuery() || !c.seesFetching(f, s, sites[i-s.Body:i]):
+			paces = append(paces, routine.Always)
+		case s.OfCursor:
+			paces = append(paces, routine.Never)
+		case f.mayLoopAlone():
+			paces = append(paces, routine.UnlessLone)
+		default:
+			paces = append(paces, routine.Always)
+		}
+	}
+	return paces
+}
+
+// mayLoopAlone reports whether f has a loop, and PostgreSQL would let it commit outside a transaction block.
+func (f *Function) mayLoopAlone() bool {
+	return (f.Procedure && !f.Definer && f.Clauses == nil || f.OID == 0) && f.layout != nil && f.whole.HasLoops()
+}
+
+// PaceBlock returns the guarded body of a DO block that makes no calls, with the loops that it must have.
+func (c *Catalog) PaceBlock(body string) string {
+	if f := newBlock(body); f.layout != nil {
+		return routine.PaceLoops(body, c.loopPaces(f))
+	}
+	return body
+}
+
+// seesFetching is seesQueryRun for a loop, and counts row locks and sequences too.
+func (c *Catalog) seesFetching(f *Function, query *routine.Site, body []routine.Site) bool {
+	return c.seesQueryRun(f, query, body) || query.Leaves && query.Code.LocksRows || c.usage(query.Code, f, nil).Draws
 }
 
 // seesQueryRun takes the sites that may run between the query's rows.

@@ -84,8 +84,11 @@ func (c *Catalog) RowFunctions(name string) (found []*Function) {
 	return found
 }
 
-// NamesTemporary reports whether a function's own code names one of the transaction's temporary tables.
+// NamesTemporary reports whether a function, or one that it calls, names one of the transaction's temporary tables.
 func (c *Catalog) NamesTemporary(f *Function) bool {
+	if c.TemporaryAmong(f.Absent) != "" {
+		return true
+	}
 	return c.Temporary != nil && f.code != nil && slices.ContainsFunc(f.code.Tables, func(t routine.Table) bool { return c.IsTemporary(t.Schema, t.Name.Name) })
 }
 

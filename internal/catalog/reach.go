@@ -87,6 +87,7 @@ func (c *Catalog) deriveValues(f *Function) {
 		guards := t.guards()
 		f.guarded, f.blind = guards.Any(), t.convertsBlindly()
 		guards.Constraints()
+		guards.Locks()
 		f.wanted = guards.Body()
 	} else {
 		f.guarded = slices.ContainsFunc(f.code.Casts, func(cast routine.Cast) bool {
@@ -120,7 +121,11 @@ func Declares(schema, name string) bool {
 func (c *Catalog) functionUsage(f *Function) Usage {
 	u := c.usage(f.code, f, c.TypesIn(nil, []*Function{f}))
 	c.useCalls(&u, f)
+	if f.mayLoopAlone() {
+		u.Add(asksSession)
+	}
 	u.Code = u.Code || !f.Aggregate
+	u.TakesCursor = u.TakesCursor || len(f.Cursors) > 0
 	u.Folds = u.Folds || f.Volatility == Immutable && !f.Aggregate && (u.Rows || u.Dynamic || len(u.Footprint) > 0 || u.Varies || u.Clock)
 	u.StoresEarly = u.StoresEarly || f.Volatility != Volatile && !f.Aggregate && (u.Stores || u.WritesRows(u.Footprint))
 	u.Rereads = u.Rereads || f.Volatility == Volatile && !f.Aggregate && (u.Dynamic || len(u.Footprint) > 0)

@@ -210,6 +210,10 @@ type Unique struct {
 	// Exact says that equal Columns always mean the same row: it has no predicate,
 	// expression or other operator, and is valid and not deferrable.
 	Exact bool
+	// Entry, for some of the others, is SQL for a text of a row r that no two rows may share, or NULL.
+	Entry string
+	// Excludes says that it is an exclusion constraint.
+	Excludes bool
 }
 
 // ForeignKey is a foreign key, seen from the table that has it.

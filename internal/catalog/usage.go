@@ -208,6 +208,7 @@ func (c *Catalog) tablesNamed(t routine.Table) []*Relation {
 
 func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 	u.Rows = u.Rows || t.Written // a table that the code itself creates has rows too
+	u.Absent = u.Absent.with(c.absent(t))
 	if isSystemTable(t) {
 		u.widen(ShardZero, "")
 	}

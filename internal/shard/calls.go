@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
@@ -178,29 +177,6 @@ func (n *node) answerServes(context.Context, struct{}) (none struct{}, err error
 		err = errors.New("it is not the primary")
 	case status.Isolated:
 		err = isolation(status)
-	}
-	return none, err
-}
-
-// takeOver asks the primary to hand over to this member.
-func (n *node) takeOver(ctx context.Context, _ struct{}) (none struct{}, err error) {
-	ctx, cancel := context.WithTimeout(ctx, switchTime)
-	defer cancel()
-	n.pin()
-	defer n.pin()
-	before, _ := n.current()
-	switch {
-	case before.Serving:
-		return none, nil
-	case !before.CaughtUp || before.Leader == election.ID{}:
-		return none, fmt.Errorf("%s has not caught up with a primary", n.Name)
-	}
-	if err := n.dialer.Call(ctx, n.peer(before.Leader.Index).Addr, methodYield, n.id.Index, &none); err != nil {
-		return none, err
-	}
-	after, err := n.await(ctx, func(s election.Status) bool { return s.Serving || s.Term > before.Term && s.Leader != election.ID{} })
-	if err == nil && !after.Serving {
-		err = fmt.Errorf("%s was further ahead, and became the primary instead", n.peer(after.Leader.Index).Name)
 	}
 	return none, err
 }

@@ -60,6 +60,7 @@ type node struct {
 	// leasedUntil is on the clock of alarm.Now.
 	leasedUntil atomic.Int64
 	full        atomic.Bool
+	spent       atomic.Bool // it leads a shard that is room.Spent
 	// installs says that the latest term which this member led began by installing its program's catalog.
 	installs atomic.Bool
 	fitness
@@ -262,6 +263,7 @@ func (n *node) leave() {
 func (n *node) observe(ctx context.Context) error {
 	var seen int64
 	var nextLook time.Duration
+	var toldFull bool
 	for {
 		changed := n.topology.Changed()
 		if shard := n.record(); shard.Revision != seen && len(shard.Members) == n.size {
@@ -282,7 +284,11 @@ func (n *node) observe(ctx context.Context) error {
 			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
 				setFlag(diskFullGauge, full)
-				n.handle(election.DiskFull(full))
+			}
+			// Among disks that are all spent, a handover would only undo the deletion that frees them.
+			if yields := n.full.Load() && !n.spent.Load(); yields != toldFull {
+				toldFull = yields
+				n.handle(election.DiskFull(yields))
 			}
 		case <-ctx.Done():
 			return nil

@@ -61,6 +61,7 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 			go n.askRoom(ctx, i, &told[i])
 		}
 	}
+	defer n.spent.Store(false)
 	var looking attempt[error]
 	writers := new(postgres.WriterWatch)
 	standbys := make([]room.Disk, n.size)
@@ -74,6 +75,7 @@ func (n *node) keepRoom(ctx context.Context, judged *atomic.Int32) {
 		}
 		level := room.Judge(own, standbys)
 		judged.Store(int32(level))
+		n.spent.Store(level == room.Spent)
 		if level == room.Ample {
 			writers = new(postgres.WriterWatch)
 			continue

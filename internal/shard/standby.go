@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,8 @@ type standbyQuestion struct {
 }
 
 // watchStandby tells the member when its standby has caught up, and returns if that gets stuck, before or after.
-func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgres.Slot) error {
+func (n *node) watchStandby(ctx context.Context, task election.Task, upstream postgres.Upstream) error {
+	slot := upstream.Slot
 	question := standbyQuestion{Slot: slot.String(), Target: task.Target}
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
@@ -42,6 +44,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {
 			caughtUp.Store(true)
 			n.handle(election.CaughtUp{})
+			n.keepBounds(ctx, upstream)
 		}
 	})
 	for {
@@ -52,6 +55,19 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, slot postgr
 		// The primary does not hear from a standby that is still replaying an earlier timeline.
 		if caughtUp.Load() || !n.postgres.Replays(ctx) {
 			return fmt.Errorf("%w: %s", postgres.ErrStuck, trouble)
+		}
+	}
+}
+
+// keepBounds takes the primary's whenever a standby has lost its own, until ctx ends.
+func (n *node) keepBounds(ctx context.Context, upstream postgres.Upstream) {
+	for ok := true; ok; ok = rest(ctx, upkeepInterval) {
+		if !n.postgres.LacksBounds() {
+			continue
+		}
+		if err := n.postgres.InheritBounds(ctx, upstream); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot learn from the primary which pages have been written", "error", err)
+			alarm.Sleep(ctx, checkupInterval)
 		}
 	}
 }

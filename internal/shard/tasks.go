@@ -153,7 +153,7 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 		err = n.lead(ctx, task)
 	case election.Follow:
 		if err = n.postgres.CheckFork(task.Fork); err == nil {
-			err = n.postgres.Follow(ctx, upstream, *task.History, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream.Slot) })
+			err = n.postgres.Follow(ctx, upstream, *task.History, func(ctx context.Context) error { return n.watchStandby(ctx, task, upstream) })
 		}
 	case election.Rejoin:
 		err = n.rejoin(ctx, upstream, task)

@@ -40,6 +40,7 @@ type upkeep struct {
 
 	// These belong to keepUp.
 	restartWanted time.Duration
+	boundsYieldAt time.Duration
 	copies        map[string][]time.Duration
 }
 
@@ -69,6 +70,8 @@ func (n *node) keepUp(ctx context.Context) {
 			n.replaceData(ctx, status, found.damage)
 		case found.restart != nil:
 			n.restartPostgres(ctx, status, found.restart)
+		case status.Serving && n.postgres.LacksBounds():
+			n.yieldForBounds(ctx)
 		}
 	}
 }
@@ -111,6 +114,18 @@ func (n *node) replaceData(ctx context.Context, status election.Status, damage e
 	}
 	if n.isExcused(ctx, status) && n.interrupt(status, damage) {
 		n.upkeep.copies[damage.Error()] = append(n.upkeep.copies[damage.Error()], alarm.Now())
+	}
+}
+
+// yieldForBounds hands over, since only a standby can take another member's bounds. That can fail on all of them, so it is rationed.
+func (n *node) yieldForBounds(ctx context.Context) {
+	if alarm.Now() < n.upkeep.boundsYieldAt {
+		return
+	}
+	if to, ok := n.soundStandby(ctx); ok && n.canYield(to) {
+		n.upkeep.boundsYieldAt = alarm.Now() + copyPeriod
+		slog.Warn("handing over, since this member has forgotten which pages have been written")
+		n.handle(election.Yield{To: to})
 	}
 }
 

@@ -4,7 +4,7 @@
 // expires, so a session may renew it while idle and an id that a pipelining
 // client predicted before the renewal still finds the same outcome.
 //
-// A session's keys form a series. Its name is 87 random bits, which makes it unique in the
+// A session's keys form a series. Its name is 87 bits, all but one random, which makes it unique in the
 // cluster. 31 of them are the session's pid, which others can see, and the rest are its secret.
 package txid
 
@@ -27,6 +27,8 @@ const (
 	numberMask = 1<<numberBits - 1
 	// unlisted is the first number of the half of a series that clients are never told.
 	unlisted = 1 << (numberBits - 1)
+	// poolerBit is set in the pid of a session whose client may be a pooler.
+	poolerBit = 1
 	// sessionDigits is the width of Key.Session in the text form.
 	sessionDigits = 16
 )
@@ -49,6 +51,14 @@ func NewSeries() Key {
 
 // PID returns the pid that clients know k's session by.
 func (k Key) PID() uint32 { return uint32(k.Session) & math.MaxInt32 }
+
+// GreetingPooler returns k with a pid that says whether the session's client may be a pooler.
+func (k Key) GreetingPooler(may bool) Key {
+	if k.Session &^= poolerBit; may {
+		k.Session |= poolerBit
+	}
+	return k
+}
 
 // Unlisted returns the nth key of k's series for transactions that use up no id.
 func (k Key) Unlisted(n uint64) Key {
@@ -81,6 +91,13 @@ func (id ID) Renewal() (renewal ID, ok bool) {
 	number := id.Seq & numberMask
 	return ID{id.Unlisted(unlisted - 1 - number), id.Issued}, number < unlisted
 }
+
+// MayBeShared reports whether id was in the greeting of a client that may be a pooler.
+func (id ID) MayBeShared() bool { return id.Session&poolerBit != 0 && id.Seq&numberMask == 1 }
+
+// Sharing returns the id under which a session commits the fact that a pooler shares its first id.
+// That is the renewal of number 0, which no transaction has.
+func (id ID) Sharing() ID { return ID{id.Unlisted(unlisted - 1), id.Issued} }
 
 // Append appends the text form of id to b: when it was issued, its series, and its number.
 func (id ID) Append(b []byte) []byte {

@@ -12,7 +12,7 @@ We first suspected the changes to elections. But the members' logs showed a fail
 
 ## Fix
 
-It asks only that shard's members, on links that stay open. The test is unchanged.
+It asks only that shard's members, on links that stay open. A primary that was too busy to answer at the start is asked again, or its prepared transactions would never be counted. The test is unchanged.
 
 ## Cost
 

@@ -1,7 +1,11 @@
-# A block that fails loses its notices
+# A block that failed lost its notices
 
-**This is open.** Found by a model running PostgreSQL's regression tests.
+Found by a model running PostgreSQL's regression tests.
 
-A `DO` block raises a notice and then an error, and the client gets only the error. The cause has not been looked for.
+**How it showed.** A `DO` block raised a notice and then an error, and the client got only the error.
 
-`TestTheNoticesOfABlockThatFails` in `test/calls` is expected to fail.
+**Cause.** A block that makes no calls runs as DDL does, and package `ddl` returned no messages with an error.
+
+**Fix.** It returns the notices that the client's statement raised on the shard where it failed. That holds for all DDL.
+
+**Test.** `TestTheNoticesOfABlockThatFails` in `test/calls`.

@@ -12,7 +12,7 @@
 | --- | --- |
 | Count such code as taking every advisory lock | Transactions on different keys would restart each other. |
 | Note the key in a setting | A handler's rollback undoes that too. |
-| Count all dynamic SQL with a handler as `LOCK` | Any concurrent write would restart it. Only a body in which a string or line begins with the word does, so a `LOCK` that comes as an argument and is rolled back still misses plain writers. |
+| Count all dynamic SQL with a handler as `LOCK` | Any concurrent write would restart it. Only a body in which a string or line begins with the word does, and a `LOCK` that comes as an argument is [found as it runs](passed-lock-misses-writers.md). |
 
 PostgreSQL flushes its output with each notice. At first that had earlier rows judged before the locks were listed, and `test/disjoint` got needless restarts.
 

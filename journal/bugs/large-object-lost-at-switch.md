@@ -6,7 +6,7 @@
 
 **Cause.** Obstacles were looked for only at the start.
 
-**Fix.** Each comparison looks again, and so does the switch behind its fence, which also takes the making of large objects from `PUBLIC`. A superuser can still make one afterwards.
+**Fix.** Each comparison looks again, and so does the switch behind its fence, which also [refuses new ones](superuser-makes-large-object.md).
 
 **Cost.** None.
 

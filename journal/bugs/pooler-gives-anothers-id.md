@@ -1,6 +1,6 @@
 # Behind PgBouncer, a lookup tells of another client's transaction
 
-**This is open.** Found by a model testing what the journal admits, after [the examples had been mended](pgbouncer-session-stale-id.md).
+**This is narrowed, and open.** Found by a model testing what the journal admits, after [the examples had been mended](pgbouncer-session-stale-id.md).
 
 ## How it shows
 
@@ -19,11 +19,25 @@ Both clients hold one text, and either may ask on any gateway. `committed` is wr
 | Know a pooler by its startup message, which has only the database and then the user | pgx sends the same, in a random order. Half of its connections would lose their first id. |
 | Send the id just after ReadyForQuery, where a pooler does not keep it | pgx and JDBC stop reading there, and would have no id until their first answer. |
 | Greet each connection with its own value of a setting that PgBouncer restores, so that it gives itself away by a `SET` | Clients read each of those settings, and the first connection would get no `SET`. |
-| Fail lookups of a session's first id after `DISCARD ALL` | That covers clients that follow each other, and not those side by side, as in any pool. Drivers' own pools reset too. |
+| Ask for SCRAM twice, or send a status just after the greeting | PgBouncer does differ from drivers there, but by dropping the connection. |
 | Send a greeting that PgBouncer cannot take | Programs that follow the manual would stop. |
 | Give no id in any greeting | This is sound, and breaks the contract for every direct client. |
 
 These come from reading the protocol and the drivers, and none was built.
+
+## What was built
+
+A session whose startup message has PgBouncer's order gets an odd pid. If it then sends `SET` in PgBouncer's spelling, or `DISCARD ALL` after its first id is used up, it commits a mark under a spare number of its series. A lookup of a first id with an odd pid looks for that mark, and fails with 55000 if it is there. Such a session also announces its id after every batch, so any statement teaches a new client its own.
+
+A reset before the first id is used does not count, since the contract lets a driver's pool send queries unasked between the greeting and the first transaction.
+
+Three cases still give another client's outcome:
+
+- The pool's first connection still has its first client, and that has no settings.
+- That connection never uses its first id, which then reads `aborted`.
+- Its gateway dies before the mark, or [the mark's shard is away](pgbouncer-needs-dead-shard.md).
+
+**Cost.** For half of pgx's connections, a lookup of the first id takes one more round, and needs every shard even if it committed. If such a connection behaves as PgBouncer does, that lookup fails.
 
 ## What holds
 
@@ -31,4 +45,4 @@ A client that has sent `START TRANSACTION; ROLLBACK` knows its own id, as the ex
 
 ## Test
 
-`TestALookupOfTheGreetingsIDBehindAPooler` in `test/session` is expected to fail.
+`TestALookupOfTheGreetingsIDBehindAPooler` in `test/session` is expected to fail. `TestAnIDThatPgBouncerHasSharedGetsNoOutcome` runs the real PgBouncer, and `TestADriversResetSparesItsFirstID` shows what must still work.

@@ -6,6 +6,6 @@ Found by a model testing the fixes to keys.
 
 **Cause.** `reindexes` in `ddl/globalkeys.go` takes the path of a new key, which rewrites the table if the transaction has a snapshot.
 
-**Fix.** None yet. **This bug is open.**
+**Fix.** `canRebuild` first asks the shards whether they would alter the table. If not, `REINDEX` rebuilds their indexes, leaves the entries as they are, and warns of that. A deferrable key with checks pending had the same error at `READ COMMITTED`.
 
-**Tests.** `TestReindexLateInATransaction` shows it.
+**Tests.** `TestReindexLateInATransaction`.

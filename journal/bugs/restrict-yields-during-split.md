@@ -6,6 +6,6 @@ Found by a model testing the fixes to keys.
 
 **Cause.** `globalkey/references.go` turns the [shard's own check](restrict-yields-to-cascade.md) off while the shard has strays, and the `DELETE` does not wait for them to go.
 
-**Fix.** None yet. **This bug is open.**
+**Fix.** The gateway now [counts the children that a cascade has deleted](restrict-yields-to-other-parents-cascade.md), whenever the shard has not checked them itself.
 
-**Tests.** `TestRestrictBesideACascadeDuringASplit` shows it.
+**Tests.** `TestACheckBesideACascadeDuringASplit`.

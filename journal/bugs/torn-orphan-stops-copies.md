@@ -13,8 +13,10 @@
 | Turn off `pg_basebackup`'s check, and leave it to the source's scrub | The scrub judges only relations in the catalog, so damage in an open transaction's table would be copied. |
 | Remove those files | A mistake would lose a table. |
 
-**Cost.** A query after each promotion, and one reading of such files. A copy that overtakes that reading still fails, and its source reports damage: a member of three then takes a new copy, and a shard of one says so until it restarts.
+**Cost.** A query after each promotion, and one reading of such files.
+
+**The rest of it.** A copy could overtake that reading. It then failed, and its source reported damage. A copy now waits for the first attempt, and only prepared transactions that may have made files put that off. It does not wait for those, since the shard may need the copy to end them.
 
 **A sibling**, found by a model trying to break this fix (`torn-concurrent-index`). A concurrent build's index is in the catalog, so the scrub called its torn page damage, and a shard of one stayed unhealthy after that index had been dropped. The scrub now judges the checksums only of valid indexes.
 
-**Tests.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy` and `TestTornPageOfAnUnfinishedIndexIsNoDamage` in `internal/shard/postgres`.
+**Tests.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy`, `TestCopyWaitsUntilTornFilesOfNoRelationAreCleared` and `TestTornPageOfAnUnfinishedIndexIsNoDamage` in `internal/shard/postgres`.

@@ -14,4 +14,6 @@ The first version restarted after every such holder, and held a call's keys agai
 
 **Cost.** A round trip after such a holder. If it has changed what the code read, a `READ COMMITTED` transaction gets 40001 where PostgreSQL only waits.
 
-**Still open.** A model testing this fix found two needless restarts. The reads of `BEFORE` triggers count, although PostgreSQL runs those before the lock too. And whoever frees any range of an exclusion constraint counts as a holder. Both are kept, since the old bug stored wrong rows.
+**Still open.** A model testing this fix found two needless restarts. The reads of `BEFORE` triggers count, although PostgreSQL runs those before the lock too. And whoever frees any range of an exclusion constraint counts as a holder. Both are kept, since the old bug stored wrong rows, but for the commonest case.
+
+That is a plain `INSERT` at `READ COMMITTED` into an unpartitioned table with no global key and no `AFTER` trigger, whose code writes nothing. PostgreSQL runs all that code before it locks any parent, so its reads are not checked. `TestABeforeTriggerThatReadsItsLockedParent` has it, and shows what is open with an `UPDATE`.

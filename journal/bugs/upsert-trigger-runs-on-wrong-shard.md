@@ -16,10 +16,14 @@ On a table with a global key that `ON CONFLICT` can use, such a trigger calls fo
 
 ## Cost
 
-Those calls are made for plain inserts too, since a function has one body. Their time was not measured. The limits of calls now apply to such a trigger, among them that on the input of `COPY`.
+The limits of calls now apply to such a trigger, among them that on the input of `COPY`.
 
 ## Test
 
 `global_key_triggers.sql` in `test/sql`.
 
-A model testing the fix measured its cost. The trigger calls for every insert, and not only for an upsert. With a global key and a `BEFORE INSERT` trigger that reads its own key's rows, 5,000 rows took 59 s in place of 0.6 s, on a crowded machine.
+## It made bulk inserts a hundred times slower
+
+A model testing the fix found that plain inserts made those calls too. Such a trigger now has two bodies in one function, and runs its own for a row that is on its shard (`catalog/homerow.go`). Shards take turns row by row only in an upsert that has met a row elsewhere. 2,000 rows take 0.34 s in place of 15.7 s, and 0.14 s without the trigger. An error in the body with calls has a later line number than PostgreSQL's.
+
+`TestABeforeTriggerMakesNoCallForARowAtHome` shows it.

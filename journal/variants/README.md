@@ -41,6 +41,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [copy-watches-tables](copy-watches-tables.patch) | 382a09b | [copy-mixes-snapshots](../bugs/copy-mixes-snapshots.md) |
 | [bindings-in-the-planner](bindings-in-the-planner.patch) | 7a504bc | None; see [a view's bindings](../bugs/refresh-binds-others-function.md) |
 | [added-columns-repaired](added-columns-repaired.patch), which wrongly refuses a new identity column | 10afeae | None; see [commands](../commands.md) |
+| [cursor-on-one-shard](cursor-on-one-shard.patch) | 90aa9339 | None; see [cursor-function-stays-stale](../bugs/cursor-function-stays-stale.md) |
 | [cursors-on-branches](cursors-on-branches.patch), which gives wrong answers | 72b35b9 | None; see [cursor-mixes-settings](../bugs/cursor-mixes-settings.md) |
 
 [time-input.sql](time-input.sql) is a script and no patch. Its figures are in [conversions](../conversions.md).

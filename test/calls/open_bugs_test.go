@@ -3,8 +3,6 @@ package calls
 import (
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -20,14 +18,16 @@ func TestADeferredKeyWhoseParentALaterTriggerMakes(t *testing.T) {
 	testcluster.KnownBug(t, "deferred-key-passes-for-later-parent", err == nil)
 }
 
-func TestTheNoticesOfABlockThatFails(t *testing.T) {
-	config, err := pgconn.ParseConfig(testcluster.Start(t, testcluster.Options{Shards: 2}).DSNs()[0])
-	testcluster.Check(t, err)
-	notices := 0
-	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { notices++ }
-	conn, err := pgconn.ConnectConfig(t.Context(), config)
-	testcluster.Check(t, err)
-	defer conn.Close(t.Context())
-	testcluster.WantError(t, conn.Exec(t.Context(), "DO 'BEGIN RAISE NOTICE ''first''; RAISE ''then''; END'").Close(), "P0001")
-	testcluster.KnownBug(t, "failed-block-loses-notices", notices == 0)
+// PostgreSQL numbers the rows as their statements ran.
+func TestDeferredTriggersThatMakeNoCalls(t *testing.T) {
+	s := openBank(t, cluster)
+	s.RunEach("CREATE TABLE trail (id int, n serial); SELECT create_distributed_table('trail', 'id')",
+		"CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO trail VALUES (NEW.id); RETURN NULL; END'",
+		"CREATE CONSTRAINT TRIGGER trace AFTER UPDATE ON accounts INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION trace()", "BEGIN")
+	for i := range 8 * accounts {
+		s.Run("UPDATE accounts SET balance = 1 WHERE id = %d", i%accounts)
+	}
+	s.Run("COMMIT")
+	testcluster.KnownBug(t, "deferred-triggers-without-calls",
+		s.Int("SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY n) - 1 AS turn FROM trail) fired WHERE id <> mod(turn, 8)") > 0)
 }

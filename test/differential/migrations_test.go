@@ -15,13 +15,16 @@ var migrations = flag.Int("migrations", 90, "migrations to generate, shared amon
 // every row, every copy of the reference table and each shard's definitions, and looks for each row by its key.
 func TestMigrations(t *testing.T) {
 	onClusters(t, "m", *migrations, func(p *pair, _ string) func(*generator, *tally) int {
-		p.both(`CREATE TABLE history (n int); CREATE SEQUENCE numbers; CREATE DOMAIN level AS int DEFAULT 7; CREATE DOMAIN stamp AS timestamptz DEFAULT CURRENT_TIMESTAMP;
-			CREATE TABLE rates (n int PRIMARY KEY); INSERT INTO rates SELECT generate_series(0, 9)`)
-		p.must(p.sluice, "SELECT create_reference_table('rates')")
-		p.both("CREATE FUNCTION rate() RETURNS int LANGUAGE sql STABLE RETURN (SELECT max(n) FROM rates)")
-		s := &site{pair: p}
-		return s.round
+		return newSite(p).round
 	})
+}
+
+func newSite(p *pair) *site {
+	p.both(`CREATE TABLE history (n int); CREATE SEQUENCE numbers; CREATE DOMAIN level AS int DEFAULT 7; CREATE DOMAIN stamp AS timestamptz DEFAULT CURRENT_TIMESTAMP;
+		CREATE TABLE rates (n int PRIMARY KEY); INSERT INTO rates SELECT generate_series(0, 9)`)
+	p.must(p.sluice, "SELECT create_reference_table('rates')")
+	p.both("CREATE FUNCTION rate() RETURNS int LANGUAGE sql STABLE RETURN (SELECT max(n) FROM rates)")
+	return &site{pair: p}
 }
 
 // site is a schema that migrations work on.

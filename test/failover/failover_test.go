@@ -48,7 +48,7 @@ func TestCrashPoints(t *testing.T) {
 	election := (*scene).killPrimary
 	// Only PostgreSQL dies here, so its node takes part in the election that follows.
 	quickElection := func(s *scene) { s.signal(syscall.SIGKILL, s.primary) }
-	handover := func(s *scene) { _ = s.trySwitch(s.first) } // fails, or not, with the crash
+	handover := func(s *scene) { _ = s.switchTo(s.first) } // fails, or not, with the crash
 	rewind := func(s *scene) { s.diverge(); s.must(cluster.Start(s.primary.Name)) }
 	newCopy := func(s *scene) { s.empty(s.first); s.must(cluster.Start(s.first.Name)) }
 	for _, c := range []struct {
@@ -161,7 +161,7 @@ func TestMemberIsReplacedOnANewAddress(t *testing.T) {
 	defer func() { _, _ = replacement.Process.Kill(), replacement.Wait() }()
 
 	testcluster.Eventually(t, "the old node to stop", func() bool { return cluster.PID(s.first.Name) == 0 })
-	testcluster.Eventually(t, "a switch to the new node", func() bool { return s.trySwitch(s.first) == nil })
+	testcluster.Eventually(t, "a switch to the new node", func() bool { return s.switchTo(s.first) == nil })
 	s.awaitCommits()
 	out, _ := exec.CommandContext(t.Context(), cluster.Program, args...).CombinedOutput()
 	if !strings.Contains(string(out), "has moved to "+s.first.Addr) {
@@ -264,7 +264,7 @@ func TestFullDisk(t *testing.T) {
 	s.must(cluster.Start(s.primary.Name))
 	time.Sleep(2 * time.Second)
 	s.awaitCommits()
-	if s.trySwitch(s.primary) == nil {
+	if s.switchTo(s.primary) == nil {
 		t.Error("a member with a full disk was made the primary")
 	}
 	s.must(os.Remove(filler))

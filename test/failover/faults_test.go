@@ -5,14 +5,12 @@ import (
 	"net/url"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shard"
-	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -132,22 +130,10 @@ func awaitOrEnd(s testcluster.Session, sql string, args ...any) {
 	})
 }
 
-func (s *scene) trySwitch(n health.Node) error {
+func (s *scene) switchTo(n health.Node) error {
 	dialer := link.NewDialer(cluster.Secret)
 	defer dialer.Close()
 	return shard.Switch(s.t.Context(), dialer, n.Addr)
-}
-
-// switchTo is for a switch that must succeed. The others wait three heartbeats for the chosen member, which a
-// busy machine may not run in that time. Only then may another win, and the switch is tried once more.
-func (s *scene) switchTo(n health.Node) error {
-	began := time.Now()
-	err := s.trySwitch(n)
-	overtaken := err != nil && strings.Contains(err.Error(), "became the primary instead") && time.Since(began) > 3*election.Heartbeat
-	if overtaken && cluster.AwaitHealthy(s.t.Context()) == nil {
-		return s.trySwitch(n)
-	}
-	return err
 }
 
 // diverge kills the primary when it holds commits that no standby got, and returns once another serves.

@@ -71,7 +71,7 @@ func TestRestartedPrimaryThatLostItsLastCommitDoesNotCount(t *testing.T) {
 	s.must(cluster.Kill(s.primary.Name, s.first.Name))
 	s.must(os.RemoveAll(dir))
 	s.must(os.Rename(old, dir))
-	s.must(cluster.Start(s.primary.Name, s.second.Name))
+	s.restart(s.primary, s.second)
 	s.expectNoPrimary()
 	cluster.Heal(t)
 	session.Want("1", "SELECT count(*) FROM last")
@@ -86,7 +86,7 @@ func (s *scene) copyRunning(n health.Node, to string) {
 	s.must(errors.Join(err, local.Signal(syscall.SIGCONT, n.PID)))
 }
 
-func floorFile(t *testing.T, n health.Node) string {
+func floorFile(t testing.TB, n health.Node) string {
 	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.PID))
 	testcluster.Check(t, err)
 	return string(regexp.MustCompile(floor.Memory + `/sluice-floor-\w+`).Find(maps))

@@ -88,7 +88,7 @@ func TestSortsTogetherLeaveTheReserve(t *testing.T) {
 func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	d := startOnSmallDisks(t, 600, "--max-wal-mb=32")
 	d.RunEach("CREATE TABLE users (id int PRIMARY KEY, mail text UNIQUE)", "SELECT create_distributed_table('users', 'id')", "INSERT INTO users VALUES (1, 'a'), (2, 'b')",
-		"CREATE FUNCTION buy() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO orders VALUES (1); END'", "CREATE TABLE report AS "+fmt.Sprintf(wideRows, 60000))
+		"SELECT lo_create(7)", "CREATE FUNCTION buy() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO orders VALUES (1); END'", "CREATE TABLE report AS "+fmt.Sprintf(wideRows, 60000))
 	for _, member := range d.members {
 		// The filler keeps the disk's size, and so its reserve.
 		testcluster.Check(t, exec.CommandContext(t.Context(), "fallocate", "-l", "250M", filepath.Join(d.NodeDir(member), "filler")).Run())
@@ -100,7 +100,13 @@ func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 		_, err := d.Try("INSERT INTO orders VALUES (1)")
 		return testcluster.SQLState(err) == "53100"
 	})
-	d.Fails("53100", "SELECT buy()")
+	for _, sql := range []string{
+		"SELECT buy()", "SELECT lo_from_bytea(0, 'x')", "EXPLAIN ANALYZE INSERT INTO orders VALUES (1)",
+		"WITH d AS (DELETE FROM orders WHERE id = 0) UPDATE orders SET id = 2", "DELETE FROM orders WHERE id = 0; INSERT INTO orders VALUES (1)",
+	} {
+		d.Fails("53100", sql)
+	}
+	d.RunEach("SELECT lo_unlink(7)", "EXPLAIN INSERT INTO orders VALUES (1)", "WITH l AS (SELECT id FROM orders FOR UPDATE) DELETE FROM orders USING l")
 	d.Fails("53100", "CREATE INDEX ON report (repeat)")
 	_, err := d.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY orders FROM STDIN")
 	testcluster.WantError(t, err, "53100")
@@ -110,6 +116,28 @@ func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	d.Want("1", "SELECT count(*) FROM users")
 	d.RunEach("TRUNCATE users", "DROP TABLE report")
 	d.awaitCommit()
+}
+
+// A large deletion's WAL takes the primary's last room first.
+func TestNoHandoverAmongSpentDisks(t *testing.T) {
+	d := startOnSmallDisks(t, 600, "--max-wal-mb=32")
+	for _, member := range d.members {
+		testcluster.Check(t, exec.CommandContext(t.Context(), "fallocate", "-l", "350M", filepath.Join(d.NodeDir(member), "filler")).Run())
+		d.leave(member, 36)
+	}
+	testcluster.Eventually(t, "a refusal", func() bool {
+		_, err := d.Try("INSERT INTO orders VALUES (1)")
+		return testcluster.SQLState(err) == "53100"
+	})
+	primary := d.Primary(t, 0)
+	d.leave(primary.Name, 20)
+	testcluster.Eventually(t, "the primary to be nearly full", func() bool {
+		log, err := os.ReadFile(d.LogFile(primary.Name))
+		return err == nil && strings.Contains(string(log), "nearly_full=true")
+	})
+	if d.Run("DELETE FROM orders"); d.Primary(t, 0).Term != primary.Term {
+		t.Error("the primary has handed over")
+	}
 }
 
 func TestKeptWALFollowsTheFreeSpace(t *testing.T) {

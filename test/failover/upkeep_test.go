@@ -151,7 +151,7 @@ func TestDamagedMemberCopiesAnew(t *testing.T) {
 		"a new primary cannot open the database": func(s *scene, table string) (health.Node, string) {
 			file := filepath.Dir(table) + "/pg_filenode.map"
 			s.remove(s.first, file)
-			_ = s.trySwitch(s.first) // which fails
+			_ = s.switchTo(s.first) // which fails
 			return s.first, file
 		},
 		"all stop, and the primary loses a directory": func(s *scene, _ string) (health.Node, string) {

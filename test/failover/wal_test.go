@@ -92,7 +92,7 @@ func TestDamagedWALReplacesNoSoundCopy(t *testing.T) {
 		},
 		"from an earlier timeline": func(s *scene, text string) (health.Node, func(health.Node) bool) {
 			hasSpread := s.flip(s.first, text)
-			_ = s.trySwitch(s.first) // it cannot serve
+			_ = s.switchTo(s.first) // it cannot serve
 			return s.first, hasSpread
 		},
 	} {

@@ -173,3 +173,10 @@ func TestSlotsGoByTheRoleThatCodeRunsAs(t *testing.T) {
 	s.RunEach("SET ROLE tenant", "SELECT own.granted()", "RESET ROLE")
 	s.Want("0", "SELECT count(*) FROM pg_replication_slots")
 }
+
+func TestViewsAndFunctionsShowTheFeedsSlots(t *testing.T) {
+	s := fresh(t)
+	s.RunEach("SELECT pg_create_logical_replication_slot('s', 'pgoutput')", "CREATE VIEW slots AS TABLE pg_replication_slots",
+		"CREATE FUNCTION slots() RETURNS SETOF name LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT slot_name FROM pg_replication_slots; END'")
+	s.Want("s|logical; s", "SELECT slot_name, slot_type FROM slots; SELECT slots()")
+}

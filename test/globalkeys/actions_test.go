@@ -47,16 +47,6 @@ func TestAnActionLendsNoTriggerTheOwnersRole(t *testing.T) {
 	s.Want("0", "SELECT count(*) FROM posts")
 }
 
-func TestKeysWithinShardsThatRunTooEarly(t *testing.T) {
-	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
-	s.RunEach("CREATE TABLE clubs (id int PRIMARY KEY)",
-		"CREATE TABLE games (guest int REFERENCES clubs ON DELETE RESTRICT, host int REFERENCES clubs ON DELETE CASCADE, payer int REFERENCES clubs ON DELETE CASCADE)",
-		"SELECT create_distributed_table('clubs', 'id'), create_distributed_table('games', 'host')",
-		"INSERT INTO clubs VALUES (1); INSERT INTO games VALUES (1, 1)")
-	_, err := s.Try("DELETE FROM clubs")
-	testcluster.KnownBug(t, "cascade-overtakes-check", err == nil)
-}
-
 func TestMovesThatGetFalseErrors(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
 	s.RunEach("CREATE TABLE halls (id int PRIMARY KEY); CREATE TABLE seats (k int, hall int)",
@@ -65,4 +55,51 @@ func TestMovesThatGetFalseErrors(t *testing.T) {
 	s.Run("ALTER TABLE seats ADD FOREIGN KEY (hall) REFERENCES halls NOT VALID")
 	_, err := s.Try("UPDATE seats SET k = %d", s.clubOn(1))
 	testcluster.KnownBug(t, "moved-row-false-errors", testcluster.SQLState(err) == "23503")
+}
+
+func TestACheckBesideACascadeDuringASplit(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 1, Splits: 1})
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY)",
+		"CREATE TABLE orders (seller int REFERENCES users, buyer int REFERENCES users ON DELETE CASCADE, agent int REFERENCES users ON DELETE RESTRICT)",
+		"SELECT create_distributed_table('users', 'id'), create_distributed_table('orders', 'buyer')",
+		"INSERT INTO users SELECT generate_series(1, 4); INSERT INTO orders VALUES (1, 1, NULL), (NULL, 2, 2), (NULL, 4, 3)")
+	restricted := "23503"
+	if s.Run("SHOW server_version_num") >= "180000" {
+		restricted = "23001"
+	}
+	s.Fails("23503", "DELETE FROM users")
+	finish := s.cluster.SplitAndHold(t, 0)
+	s.Fails("23503", "DELETE FROM users WHERE id = 1")
+	s.Fails(restricted, "DELETE FROM users WHERE id IN (3, 4)")
+	s.Run("DELETE FROM users WHERE id = 2")
+	finish()
+	s.Want("2", "SELECT count(*) FROM orders")
+}
+
+// PostgreSQL comes to the listing before the buyer's order, and the seller's key finds no order.
+func TestKeysWithinShardsThatRunTooEarly(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY)",
+		"CREATE TABLE orders (buyer int PRIMARY KEY, seller int REFERENCES users ON DELETE CASCADE)",
+		"CREATE TABLE listings (id int PRIMARY KEY REFERENCES users ON DELETE CASCADE)",
+		"ALTER TABLE orders ADD FOREIGN KEY (buyer) REFERENCES users ON DELETE CASCADE",
+		"CREATE TABLE tickets (buyer int REFERENCES orders ON DELETE CASCADE, listing int REFERENCES listings)",
+		"SELECT create_distributed_table('users', 'id'), create_distributed_table('listings', 'id')",
+		"SELECT create_distributed_table('orders', 'buyer'), create_distributed_table('tickets', 'buyer')",
+		"INSERT INTO users VALUES (1); INSERT INTO listings VALUES (1); INSERT INTO orders VALUES (1); INSERT INTO tickets VALUES (1, 1)")
+	_, err := s.Try("DELETE FROM users")
+	testcluster.KnownBug(t, "cascade-overtakes-check", err == nil)
+}
+
+func TestATriggerPutsAParentBackWithAChild(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE posts (k int, author int REFERENCES users ON DELETE CASCADE)",
+		"SELECT create_distributed_table('users', 'id'), create_distributed_table('posts', 'k')",
+		"INSERT INTO users VALUES (1); INSERT INTO posts VALUES (2, 1)",
+		`CREATE FUNCTION revive() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN INSERT INTO users VALUES (old.id); INSERT INTO posts VALUES (old.id, old.id); RETURN NULL; END'`,
+		"CREATE TRIGGER revive AFTER DELETE ON users FOR EACH ROW EXECUTE FUNCTION revive()")
+	s.Want("1|1", "DELETE FROM users WHERE id = 1; TABLE posts")
+	s.Fails("0A000", "CREATE OR REPLACE TRIGGER revive AFTER DELETE ON users REFERENCING OLD TABLE gone FOR EACH ROW EXECUTE FUNCTION revive()")
+	s.Want("1|1", "DELETE FROM users WHERE id = 1; TABLE posts")
 }

@@ -85,3 +85,20 @@ func TestASnapshotFromBeforeAReindexMissesNoRow(t *testing.T) {
 		older.Want("1", "SELECT count(*) FROM users WHERE email = 'u%d'", id)
 	}
 }
+
+func TestReindexLateInATransaction(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE t (id int PRIMARY KEY, e int UNIQUE DEFERRABLE INITIALLY DEFERRED, f int UNIQUE)", "SELECT create_distributed_table('t', 'id')")
+	for i, level := range levels {
+		s.Run("BEGIN ISOLATION LEVEL %s; INSERT INTO t VALUES (%d, %[2]d, %[2]d)", level, i)
+		s.RunEach("REINDEX INDEX t_f_key", "REINDEX TABLE t", "COMMIT")
+		s.Fails("23505", fmt.Sprintf("INSERT INTO t VALUES (9, %d, 9)", i))
+		s.Want("1", "SELECT count(*) FROM t WHERE f = %d", i)
+	}
+	s.RunEach("CREATE TABLE history (was t[])", "BEGIN", "SELECT count(*) FROM t", "REINDEX INDEX t_f_key", "COMMIT", "DROP TABLE history, t")
+
+	s.RunEach("INSERT INTO members SELECT g, 'm' || g FROM generate_series(1, 9) g")
+	s.spoil("DELETE FROM %s")
+	s.RunEach("BEGIN", "SELECT count(*) FROM members", "REINDEX TABLE members", "COMMIT")
+	s.audit()
+}

@@ -132,3 +132,17 @@ func TestAnUpsertOrLookupMeetsNoStray(t *testing.T) {
 	s.Want("20|20", "SELECT count(*), sum(visits) FROM members WHERE club > 220")
 	s.audit()
 }
+
+// A statement that a trigger calls for has the gateway's functions on its stack.
+func TestABeforeTriggerMakesNoCallForARowAtHome(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE stacks (club int, stack text)", "SELECT create_distributed_table('stacks', 'club')",
+		"CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN GET DIAGNOSTICS new.stack = PG_CONTEXT; RETURN new; END'",
+		"CREATE TRIGGER trace BEFORE INSERT ON stacks FOR EACH ROW EXECUTE FUNCTION trace()",
+		"CREATE FUNCTION greet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO stacks VALUES (new.club); RETURN new; END'",
+		"CREATE TRIGGER greet BEFORE INSERT ON members FOR EACH ROW EXECUTE FUNCTION greet()",
+		"INSERT INTO members SELECT g, 'm' || g FROM generate_series(1, 9) g")
+	s.Want("9|0", "SELECT count(*), count(*) FILTER (WHERE strpos(stack, 'sluice') > 0) FROM stacks")
+	s.Run("INSERT INTO members VALUES (%d, 'm%d') ON CONFLICT (email) DO NOTHING", s.clubOn(0), s.clubOn(1))
+	s.Want("2", "SELECT count(*) FROM stacks WHERE club = %d", s.clubOn(0))
+}

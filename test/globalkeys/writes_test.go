@@ -241,3 +241,13 @@ func TestDDLOnAKeyHoldsUpNoOtherTable(t *testing.T) {
 		}
 	}
 }
+
+func TestADeferredKeyIsCheckedInALateReadOnlyMode(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE t (id int, e int UNIQUE DEFERRABLE INITIALLY DEFERRED)", "SELECT create_distributed_table('t', 'id')")
+	s.RunEach("BEGIN", "INSERT INTO t VALUES (1, 1)", "SET TRANSACTION READ ONLY", "COMMIT")
+	s.RunEach("BEGIN", "INSERT INTO t VALUES (2, 2)", "SET TRANSACTION READ ONLY", "SET CONSTRAINTS ALL IMMEDIATE", "COMMIT")
+	s.RunEach("BEGIN", "INSERT INTO t VALUES (3, 2)", "SET TRANSACTION READ ONLY")
+	s.Fails("23505", "SET CONSTRAINTS t_e_key IMMEDIATE")
+	s.Want("2", "ROLLBACK; SELECT count(*) FROM t")
+}

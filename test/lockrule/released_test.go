@@ -3,6 +3,7 @@ package lockrule
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -147,13 +148,88 @@ func TestABeforeTriggerThatReadsItsLockedParent(t *testing.T) {
 	holder.Run(`CREATE TABLE products (id int PRIMARY KEY, stock int); CREATE TABLE lines (id int, product int REFERENCES products);
 		SELECT create_distributed_table('products', 'id'); SELECT create_distributed_table('lines', 'id'); INSERT INTO products VALUES (1, 5);
 		CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM products WHERE id = NEW.product; RETURN NEW; END';
-		CREATE TRIGGER look BEFORE INSERT ON lines FOR EACH ROW EXECUTE FUNCTION look()`)
-	holder.RunEach("BEGIN; SELECT FROM products WHERE id = 1 FOR UPDATE", "UPDATE products SET stock = 4 WHERE id = 1")
-	taker.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM lines")
-	id := taker.ID()
-	answer := taker.Start("INSERT INTO lines VALUES (7, 1)")
-	watcher.AwaitBlocked(id)
-	holder.Run("COMMIT")
-	_, err := answer()
+		CREATE TRIGGER look BEFORE INSERT OR UPDATE ON lines FOR EACH ROW EXECUTE FUNCTION look()`)
+	behindHolder := func(write string) error {
+		holder.RunEach("BEGIN; SELECT FROM products WHERE id = 1 FOR UPDATE", "UPDATE products SET stock = stock - 1 WHERE id = 1")
+		taker.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM lines")
+		defer taker.Run("ROLLBACK")
+		id := taker.ID()
+		answer := taker.Start("%s", write)
+		watcher.AwaitBlocked(id)
+		holder.Run("COMMIT")
+		_, err := answer()
+		return err
+	}
+	testcluster.Check(t, behindHolder("INSERT INTO lines VALUES (7, 1)"))
+	testcluster.Check(t, behindHolder("INSERT INTO lines SELECT generate_series(1, 8), 1"))
+	holder.Run("INSERT INTO lines VALUES (7, NULL)")
+	err := behindHolder("UPDATE lines SET product = 1 WHERE id = 7")
 	testcluster.KnownBug(t, "before-trigger-restarts-read-committed", testcluster.SQLState(err) == restart)
+}
+
+// Nothing in the body of the function that is called tells of the lock.
+func TestLocksInTextThatCodeIsGiven(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	holder, taker := c.Session(t, 0), c.Session(t, 0)
+	holder.Run(`CREATE TABLE sales (n int); CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE spare (); INSERT INTO events VALUES (1);
+		CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS $$BEGIN EXECUTE command; RETURN (SELECT count(*) FROM sales); END$$;
+		CREATE FUNCTION ask(query text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN EXECUTE query INTO STRICT n USING 1; RETURN n; END$$;
+		CREATE FUNCTION undone(command text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			EXECUTE command; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
+		CREATE FUNCTION undone_outside(command text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			n := run(command); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
+		CREATE FUNCTION failed(command text) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+			EXECUTE command; EXCEPTION WHEN division_by_zero THEN RETURN (SELECT count(*) FROM sales); END$$;
+		CREATE FUNCTION shut() RETURNS void LANGUAGE plpgsql AS $$BEGIN LOCK events; END$$;
+		CREATE FUNCTION shut_and_undone() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			LOCK events; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
+		CREATE FUNCTION held_and_undone() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			PERFORM FROM events FOR UPDATE; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$`)
+	play := func(holds, call string) (string, error) {
+		holder.Run("DELETE FROM sales")
+		taker.Run("BEGIN; INSERT INTO sales SELECT 1 FROM sales") // which fixes the branch's snapshot
+		defer taker.Run("ROLLBACK")
+		holder.Run("BEGIN; %s; INSERT INTO sales VALUES (1); COMMIT", holds)
+		return taker.Try("SELECT %s", call)
+	}
+	for _, call := range []string{
+		"undone('LOCK events')", "undone('SELECT 1; /* now */ lock events IN SHARE MODE')", "undone(reverse('stneve ETACNURT'))",
+		"undone('DO $$BEGIN LOCK events; END$$')", "undone_outside('LOCK events')", "undone('SELECT shut()')", "failed('LOCK events; SELECT 1 / 0')",
+		"ask('SELECT shut_and_undone()')", "ask('SELECT held_and_undone()')", "ask('SELECT undone_outside(''LOCK events'')')",
+	} {
+		holds := "UPDATE events SET id = 1"
+		if strings.Contains(call, "held") {
+			holds = "SELECT FROM events FOR KEY SHARE"
+		}
+		if got, err := play(holds, call); got != "1" && testcluster.SQLState(err) != restart {
+			t.Errorf("after the holder's sale, %s counted %q (%v)", call, got, err)
+		}
+	}
+	for _, call := range []string{"undone('SELECT ''a lock''')", "run('LOCK spare')", "undone('TRUNCATE events')", "ask('SELECT count(*) * $1 FROM sales')", "undone('SELECT shut()')"} {
+		if got, err := play("SELECT", call); got != "0" {
+			t.Errorf("after a stranger's sale, %s counted %q (%v)", call, got, err)
+		}
+	}
+	taker.Run("BEGIN; INSERT INTO sales SELECT 1 FROM sales; SET LOCAL app.command = 'LOCK events'")
+	holder.Run("BEGIN; UPDATE events SET id = 1; INSERT INTO sales VALUES (7); COMMIT")
+	_, err := taker.Try(`DO $$BEGIN EXECUTE current_setting('app.command'); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END$$`)
+	if got, later := taker.Try("SELECT max(n) FROM sales"); got != "7" && testcluster.SQLState(cmp.Or(err, later)) != restart {
+		t.Errorf("after a block's lock it found %q (%v)", got, cmp.Or(err, later))
+	}
+	taker.Run("ROLLBACK")
+	taker.Run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; GRANT ALL ON spare, sales TO clerk")
+	taker.RunEach("BEGIN; SET LOCAL ROLE clerk", "SELECT run('TRUNCATE spare')", "COMMIT")
+
+	// The check must leave each form of EXECUTE as it was.
+	taker.Run(`CREATE FUNCTION forms(q text) RETURNS text LANGUAGE plpgsql AS $$DECLARE d date; sluice_command int; BEGIN
+		IF q <> '' THEN EXECUTE q || CASE WHEN true THEN '' END -- a comment
+			USING 1 INTO d; ELSE EXECUTE q; END IF;
+		EXECUTE(q)INTO STRICT d USING extract(day FROM d)::int;EXECUTE q USING 0;d := d::text;
+		sluice_command := 5; EXECUTE v FROM (VALUES (q)) t (v) USING sluice_command; GET DIAGNOSTICS sluice_command = ROW_COUNT;
+		RETURN concat_ws(' ', d, sluice_command, found); END$$`)
+	if got, err := taker.Try("SELECT forms('SELECT (date ''2020-01-01'' + $1)::text')"); got != "2020-01-03 1 f" {
+		t.Errorf("got %q (%v)", got, err)
+	}
+	taker.Run(`DO $$DECLARE q text := 'ALTER TABLE spare ADD at date DEFAULT CURRENT_DATE'; BEGIN EXECUTE q; EXCEPTION WHEN duplicate_column THEN END$$`)
+	taker.Run("SELECT at FROM spare")
 }

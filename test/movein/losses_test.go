@@ -90,7 +90,7 @@ func TestTheOldServerAcknowledgesNothingAfterASwitch(t *testing.T) {
 		t.Helper()
 		old.Fails("25006", "INSERT INTO t DEFAULT VALUES", "SET session_replication_role = replica; INSERT INTO t DEFAULT VALUES", "CREATE TABLE later AS SELECT 1", "DROP TABLE t")
 		old.Fails("2200H", "SELECT nextval('used')", "SELECT nextval('fresh')", "SELECT nextval('down')")
-		old.Fails("42501", "SET ROLE app; SELECT lo_create(0)")
+		old.Fails("25006", "SET ROLE app; SELECT lo_create(0)")
 		old.Run("CREATE TEMP TABLE scratch (id serial PRIMARY KEY); INSERT INTO scratch DEFAULT VALUES; DROP TABLE scratch")
 	}
 	refuses()

@@ -25,8 +25,15 @@ func schedule(programs []*program, known durations) (batches []batch) {
 		}
 		batches = append(batches, pack(p, whole, known)...)
 	}
-	slices.SortStableFunc(batches, func(a, b batch) int { return cmp.Compare(b.seconds, a.seconds) })
+	slices.SortStableFunc(batches, func(a, b batch) int { return cmp.Compare(b.urgency(), a.urgency()) })
 	return batches
+}
+
+func (b batch) urgency() int {
+	if slices.Contains(late, b.tests[0]) {
+		return -1
+	}
+	return b.seconds
 }
 
 func knownSubtests(p *program, test string, known durations) (names []string) {

@@ -70,6 +70,10 @@ func (s *suite) has(test string) bool {
 
 func (s *suite) flags(dir string) []string { return slices.Concat(s.testFlags, s.packageFlags[dir]) }
 
+// late lists the tests that repeat runs of a fixed length until enough work is done. Among all the others, their runs get
+// so little done that they start a cluster dozens of times. So they begin when no other batch is waiting.
+var late = []string{"TestNoReadSeesPartOfATransfer"}
+
 // divisible lists the long tests whose subtests do not depend on each other, and so may go into different batches.
 var divisible = map[string][]string{
 	"test/simulation": {"TestPlantedBugsAreCaught"},

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -148,11 +149,35 @@ func TestAFunctionChangesBesideATemporaryTableWithoutCode(t *testing.T) {
 	s.Run("COMMIT")
 }
 
-func TestADeferredKeyBetweenTemporaryTables(t *testing.T) {
+func TestDeferredKeysOfTemporaryTables(t *testing.T) {
 	s := begin(t)
-	s.RunEach("BEGIN", "CREATE TEMP TABLE staged_parents (k int PRIMARY KEY) ON COMMIT DROP",
-		"CREATE TEMP TABLE staged_children (k int REFERENCES staged_parents DEFERRABLE INITIALLY DEFERRED) ON COMMIT DROP",
-		"INSERT INTO staged_children VALUES (1)", "INSERT INTO staged_parents VALUES (1)")
-	_, err := s.Try("COMMIT")
-	testcluster.KnownBug(t, "temp-deferred-check-fails-commit", testcluster.SQLState(err) == "55006")
+	for _, k := range []struct{ parents, want string }{{"(1, 1), (2, 2)", ""}, {"(2, 2)", "23503"}, {"(1, 1), (2, 1)", "23505"}} {
+		for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
+			s.RunEach("BEGIN ISOLATION LEVEL "+level, "CREATE TEMP TABLE staged_parents (k int PRIMARY KEY, n int UNIQUE INITIALLY DEFERRED) ON COMMIT DROP",
+				`CREATE TEMP TABLE staged_children (k int CONSTRAINT "Its parent" REFERENCES staged_parents INITIALLY DEFERRED) ON COMMIT DROP`,
+				"INSERT INTO staged_children VALUES (1)", "INSERT INTO staged_parents VALUES "+k.parents)
+			if _, err := s.Try("COMMIT"); testcluster.SQLState(err) != k.want {
+				t.Errorf("with the parents %s at %s: %v", k.parents, level, err)
+			}
+		}
+	}
+}
+
+func TestLockOfATemporaryTable(t *testing.T) {
+	s, other := withOrders(t)
+	for _, lock := range []string{"LOCK staged_rows", "LOCK pg_temp.staged_rows IN SHARE MODE", "LOCK staged_rows, t", "LOCK t, ONLY staged_rows IN EXCLUSIVE MODE NOWAIT"} {
+		s.RunEach("BEGIN", "CREATE TEMP TABLE staged_rows (k int) ON COMMIT DROP", lock, "INSERT INTO staged_rows SELECT k FROM t")
+		_, err := other.Try("BEGIN; LOCK t IN ROW EXCLUSIVE MODE NOWAIT")
+		if other.Run("ROLLBACK"); strings.Contains(lock, ",") != (testcluster.SQLState(err) == "55P03") {
+			t.Errorf("beside %s, a lock of t got %v", lock, err)
+		}
+		s.Want("20", "SELECT count(*) FROM staged_rows")
+		s.Run("COMMIT")
+	}
+	// It has no earlier holders, so the snapshot need not move.
+	s.RunEach("BEGIN", "SELECT sum(v) FROM t", "CREATE TEMP TABLE staged_rows (k int) ON COMMIT DROP")
+	other.Run("UPDATE t SET v = 1")
+	s.RunEach("LOCK staged_rows IN SHARE MODE", "LOCK staged_rows")
+	s.Want("0", "SELECT sum(v) FROM t")
+	s.Run("COMMIT")
 }

@@ -20,3 +20,13 @@ func TestTransactionResumedAfterASkippedCommitUsesOneID(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockWhoseOnlyWriteFailedInTheGatewayIsRecorded(t *testing.T) {
+	c := cluster.Session(t, 0)
+	c.Run("create table undone (k int); select create_distributed_table('undone', 'k')")
+	defer c.Run("drop table undone")
+	id := c.ID()
+	c.Fails("22P02", "begin; savepoint s; insert into undone values ('x')")
+	c.Run("rollback to s; commit")
+	c.Want("committed", "select sluice.transaction_outcome('%s')", id)
+}

@@ -33,6 +33,13 @@ func wantRefusal(t *testing.T, code, dsn string) {
 	}
 }
 
+func TestLoginByANameThatPostgresCutsShort(t *testing.T) {
+	c, name := connect(t, 0), strings.Repeat("n", 70)
+	c.Run("create role %s login password 'p'", name)
+	defer c.Run("drop role %s", name)
+	testcluster.Dial(t, dsnFor(t, 1, name, "p", "")).Want(name[:63], "select current_user")
+}
+
 func TestLogin(t *testing.T) {
 	c := connect(t, 0)
 	c.Run("create role ann login password 'first'; alter role ann set work_mem = '7MB'; alter role ann set default_transaction_isolation = 'read committed'")

@@ -84,3 +84,17 @@ func TestCurrentQueryInDynamicSQL(t *testing.T) {
 	s.Want(sql, sql)
 	s.Fails("0A000", sql+strings.Repeat("long ", 2000))
 }
+
+// Each call of now() or current_query() takes apart all that its shard was told, so that must stay short.
+func TestALongTextIsNotDecodedForEachRow(t *testing.T) {
+	s := inSchema(t, "lengthy")
+	s.RunEach("CREATE TABLE said (k int, q text); SELECT create_distributed_table('said', 'k')",
+		`CREATE FUNCTION say() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE told int := length(current_setting('backtrace_functions')); BEGIN
+			FOR k IN 1..8 LOOP INSERT INTO said VALUES (k, current_query()); END LOOP;
+			RETURN told + length(current_setting('backtrace_functions')) < length(current_query()); END $$`,
+		"CREATE FUNCTION forged() RETURNS text LANGUAGE sql AS $$ SELECT set_config('sluice.long_text', 'harmless', true); SELECT current_query() $$")
+	long := " -- " + strings.Repeat("Zoë_, ", 4000)
+	s.Want("t", "SELECT say()"+long)
+	s.Want("SELECT say()"+long, "SELECT DISTINCT q FROM said")
+	s.Fails("0A000", "SELECT forged()"+long)
+}

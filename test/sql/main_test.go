@@ -8,6 +8,7 @@
 //	ordered:   compare the rows in order, as for any statement that has ORDER BY outside parentheses
 //	error:     it must fail, in the same way
 //	undone:    it may fail or not, and is rolled back unless a transaction is open
+//	lone:      PostgreSQL too runs it outside a transaction block, so its claims are not audited
 //
 // "with a|b" at its end gives parameters.
 package sql_test
@@ -74,7 +75,7 @@ type pair struct {
 }
 
 var (
-	directive   = regexp.MustCompile(`^(?:(sluice|refused|ordered|error|undone): )?(.*?)(?: with ([^ ]+))?$`)
+	directive   = regexp.MustCompile(`^(?:(sluice|refused|ordered|error|undone|lone): )?(.*?)(?: with ([^ ]+))?$`)
 	parenthesis = regexp.MustCompile(`\([^()]*\)`)
 )
 
@@ -111,7 +112,7 @@ func (p pair) check(line string) {
 	default:
 		var want string
 		var plainErr error
-		if run := func() { want, plainErr = p.run(p.plain, sql, params, ordered) }; mode == "error" || mode == "undone" {
+		if run := func() { want, plainErr = p.run(p.plain, sql, params, ordered) }; mode == "error" || mode == "undone" || mode == "lone" {
 			run()
 		} else {
 			p.auditor.Watch(p.plain, sql, run)

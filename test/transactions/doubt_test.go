@@ -1,10 +1,13 @@
 package transactions
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -13,6 +16,7 @@ import (
 func (s *session) inDoubt(batch, participant string, check func()) {
 	t := s.T.(*testing.T)
 	s.do("SET sluice.retry_timeout = '1ms'")
+	defer s.do("RESET sluice.retry_timeout") // for the test's clean-up
 	s.do("BEGIN;" + batch)
 	crashed := cluster.CrashAt(t, "home-before-decide")
 	ended := start(func() { s.send("COMMIT") })
@@ -73,4 +77,21 @@ func TestLoginWaitsForNoCommitInDoubt(t *testing.T) {
 		dsn.RawQuery = url.Values{"work_mem": {fmt.Sprint(memory, "kB")}}.Encode()
 		testcluster.Dial(t, dsn.String()).Want(fmt.Sprint(memory, "kB"), "SHOW work_mem")
 	})
+}
+
+// The home may have committed the change and answered its client, and no other shard can tell.
+func TestNoLoginByAPasswordWhoseChangeIsInDoubt(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.do("CREATE ROLE doubted LOGIN PASSWORD 'old'")
+	defer s.another(1).do("DROP ROLE doubted")
+	dsn, err := url.Parse(cluster.DSNs()[1])
+	testcluster.Check(t, err)
+	dsn.User, dsn.RawQuery = url.UserPassword("doubted", "old"), "sslmode=disable"
+	s.inDoubt("ALTER ROLE doubted PASSWORD 'new'", "shard-1-a", func() {
+		_, err := pgconn.Connect(t.Context(), dsn.String())
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); !ok || refusal.Code != "57P03" {
+			t.Errorf("the login gave %v", err)
+		}
+	})
+	testcluster.Dial(t, dsn.String()).Want("doubted", "SELECT current_user")
 }

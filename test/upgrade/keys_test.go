@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -35,4 +36,28 @@ func TestAnUpgradeKeepsKeysAcrossShards(t *testing.T) {
 	s.Fails("23505", "INSERT INTO t SELECT g, 10 FROM generate_series(1, 9) g")
 	s.Fails("23503", "DELETE FROM t WHERE id = 1")
 	s.RunEach("INSERT INTO t SELECT g, g + 10, g FROM generate_series(1, 9) g")
+}
+
+// The prepared transaction has locks on Sluice's own tables, which it keeps until its shard serves.
+func TestAWriteOfKeysInDoubtDoesNotStopTheUpgrade(t *testing.T) {
+	c := begun(t, fourth)
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); CREATE TABLE orders (id serial PRIMARY KEY, buyer int REFERENCES users)",
+		"SELECT create_distributed_table('users', 'id'), create_distributed_table('orders', 'id')", "CREATE PUBLICATION everything FOR TABLE users, orders")
+	behind(t, c, 1).Await("0", "SELECT count(*) FROM pg_prepared_xacts")
+	crashed := c.CrashAt(t, "participant-before-finish")
+	s.Run(`BEGIN; INSERT INTO users SELECT g, g FROM generate_series(1, 20) g; INSERT INTO orders (id, buyer) SELECT g, mod(g, 5) + 1 FROM generate_series(1, 20) g;
+		UPDATE orders SET id = id + 100; NOTIFY sold; COMMIT`)
+	testcluster.Eventually(t, "a participant has died with a prepared transaction", crashed)
+	testcluster.Check(t, c.Down())
+
+	c.Heal(t)
+	s = c.Session(t, 0)
+	s.Want("20; 20", "SELECT count(*) FROM users; SELECT count(*) FROM orders WHERE id > 100")
+	s.Fails("23505", "INSERT INTO users VALUES (21, '1')")
+	s.Fails("23503", "DELETE FROM users WHERE id = 1")
+	s.RunEach("UPDATE users SET email = email || '@'", "ALTER TABLE users ADD note text")
+	if dump := run(t, ".", "pg_dump", c.DSNs()[0]); strings.Contains(dump, "retired") {
+		t.Errorf("the dump has one of Sluice's own objects:\n%s", dump)
+	}
 }

@@ -34,13 +34,14 @@ const (
 	WantLoop   Want = "loop"
 	WantCursor Want = "cursor"
 	WantEach   Want = "each"
-	// A shard's loops always fetch ahead. PostgreSQL's do not for WantUnfetched, and for WantBlockLoop only in a transaction block.
+	// WantUnfetched is for a loop that fetches ahead where PostgreSQL's would not. Only volatile code can be given its Pace.
 	WantUnfetched Want = "unfetched"
-	WantBlockLoop Want = "block loop"
 )
 
 // Calling says how a body is to call.
 type Calling struct {
+	// AtHome, if set, is a condition under which the code runs as it is. The copy with calls follows it, with later lines.
+	AtHome string
 	// Sites has the statement of each site that calls, by its index.
 	Sites map[int]Bound
 	// Paced has those that take their rows bit by bit.
@@ -97,6 +98,9 @@ func (l *Layout) With(how Calling) *Code {
 	}
 	if l.code.language == "sql" {
 		edits = append(edits, edit{0, 0, "SELECT sluice.await_turn(); "})
+	} else if how.AtHome != "" {
+		first += "IF " + how.AtHome + " THEN " + l.code.body[l.whole.start:l.whole.end] + "; ELSE "
+		edits = append(edits, edit{l.whole.start, l.whole.start, "BEGIN " + first}, edit{l.whole.end, l.whole.end, "; END IF; END"})
 	} else {
 		edits = append(edits, edit{l.whole.start, l.whole.start, "BEGIN " + first}, edit{l.whole.end, l.whole.end, "; END"})
 	}

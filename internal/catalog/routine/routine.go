@@ -118,6 +118,8 @@ type Name struct{ Schema, Name string }
 type Table struct {
 	Name
 	Written, Inserted bool
+	// Defined says that the name may be no table's, but that of a WITH query, an alias or a call's answer.
+	Defined bool
 	// Excludes says that its statement is LOCK or has FOR UPDATE, which keep out rows that would refer to this table's.
 	Excludes bool
 	// Locked says that it is the target of an upsert with a condition, which locks the rows that it leaves as they are.

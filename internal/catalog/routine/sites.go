@@ -14,7 +14,9 @@ type Site struct {
 	Code *Code
 	// Opens says that it is the query of a cursor, whose rows may never be fetched.
 	Opens bool
-	// For the query of a loop, Body counts the sites within that, which come just before. Leaves says that the loop may end early.
+	// Loops says that it is the query of a loop.
+	Loops bool
+	// For that, Body counts the sites within the loop, which come just before. Leaves says that the loop may end early.
 	Body   int
 	Leaves bool
 	// OfCursor says that the loop was one over a declared cursor, which fetches no rows ahead.
@@ -59,6 +61,7 @@ type Layout struct {
 
 	code   *Code
 	blocks []handled
+	loops  []queryLoop
 	// whole is the outermost block.
 	whole span
 }
@@ -68,8 +71,7 @@ func (c *Code) Layout(trigger bool) *Layout {
 	if c.garbled || c.language != "plpgsql" && c.language != "sql" {
 		return nil
 	}
-	words, _ := Words(c.body)
-	r := siteReader{flowReader: flowReader{Code: c, words: words}, layout: &Layout{code: c}, declared: new([]*boundCursor), cursors: map[string]*boundCursor{}}
+	r := c.newSiteReader()
 	if c.language == "sql" {
 		r.sqlBody()
 	} else {
@@ -113,6 +115,11 @@ type siteReader struct {
 	// names, labels and depth are those of the place, and first is the first word of its statement. A method changes only its own copy.
 	names, labels []string
 	depth, first  int
+}
+
+func (c *Code) newSiteReader() siteReader {
+	words, _ := Words(c.body)
+	return siteReader{flowReader: flowReader{Code: c, words: words}, layout: &Layout{code: c}, declared: new([]*boundCursor), cursors: map[string]*boundCursor{}}
 }
 
 func (r siteReader) with(names ...string) siteReader {
@@ -277,7 +284,8 @@ func (r siteReader) forLoop(i int) int {
 			source = r.value(valueSite, source, "..", "by", "loop") + 1
 		}
 	case r.is(source, "execute") || Statement(r.text(source, loop)) != nil:
-		r.query(Site{Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end), OfCursor: strings.HasSuffix(r.body[:r.at(source).Start], cursorMark)}, source, loop)
+		r.layout.loops = append(r.layout.loops, queryLoop{r.first, i, source, loop, r.find(end, ";")})
+		r.query(Site{Loops: true, Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end), OfCursor: strings.HasSuffix(r.body[:r.at(source).Start], cursorMark)}, source, loop)
 	default:
 		r.useCursor(source, loop, r.spanOf(r.first, r.find(end, ";")), r.text(i+1, i+2))
 	}

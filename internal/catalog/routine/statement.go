@@ -84,14 +84,22 @@ func (c *Code) addTree(root *pg.Node, step Step) {
 		times.noteLabels(root.GetSelectStmt())
 	}
 	earlier, excludes := len(c.Tables), false
+	var own, aliases, locked []string
 	walk(root.ProtoReflect(), func(m proto.Message) {
 		c.note(m)
 		c.Values.note(m)
 		times.note(m)
 		switch n := m.(type) {
+		case *pg.CommonTableExpr:
+			own = append(own, n.Ctename)
+		case *pg.Alias:
+			aliases = append(aliases, n.Aliasname)
 		case *pg.LockStmt:
 			excludes = true
 		case *pg.LockingClause:
+			for _, name := range n.LockedRels {
+				locked = append(locked, name.GetRangeVar().GetRelname())
+			}
 			excludes = excludes || n.Strength == pg.LockClauseStrength_LCS_FORUPDATE
 		case *pg.String:
 			step.Names = append(step.Names, n.Sval)
@@ -100,7 +108,9 @@ func (c *Code) addTree(root *pg.Node, step Step) {
 		}
 	})
 	for i := earlier; i < len(c.Tables); i++ {
-		c.Tables[i].Excludes = excludes
+		t := &c.Tables[i]
+		t.Excludes, t.Defined = excludes, t.Name.Name == "sluice_answer" || slices.Contains(own, t.Name.Name) ||
+			slices.Contains(aliases, t.Name.Name) && slices.Contains(locked, t.Name.Name)
 	}
 	slices.Sort(step.Names)
 	step.Names = slices.Clone(slices.Compact(step.Names))

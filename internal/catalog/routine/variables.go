@@ -1,7 +1,6 @@
 package routine
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,12 +28,14 @@ type Bound struct {
 // Meaning is what a statement by itself makes of a name.
 type Meaning byte
 
-// A name is no column, a column, or a result's label in ORDER BY or its kin. Or it may be a column of a source that is not known.
+// A name is no column, a column, or a result's label in ORDER BY or its kin. Or it may be a column of a source that is not known,
+// or be one under some search paths only.
 const (
 	NoColumn Meaning = iota
 	Column
 	Label
 	MaybeColumn
+	ByPath
 )
 
 // Resolver returns the meanings of the names in a statement, which it may change, or nil if it cannot tell them.
@@ -62,11 +63,15 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 		switch m := meaning(n); {
 		case fields == nil, m == NoColumn, m == MaybeColumn && !l.code.ColumnsWin, m == Column && l.code.VariablesWin && len(fields) == 1:
 			b.replace(n)
+		case m == ByPath:
+			if !l.code.VariablesWin {
+				b.open[n] = openName(nameOf(fields).Name, l.code.ColumnsWin)
+			}
+			b.replace(n)
 		case m == MaybeColumn:
 			return Bound{}, false
 		case m == Column && !l.code.ColumnsWin && len(fields) == 1:
-			// This gets the error that PL/pgSQL gives for a name that is both.
-			return Bound{sql: fmt.Sprintf("SELECT %s FROM (SELECT 1 AS %[1]s, 1 AS %[1]s) AS twice", sqltext.Quote(nameOf(fields).Name))}, true
+			return Bound{sql: ambiguity(nameOf(fields).Name)}, true
 		}
 	}
 	sql := applied(s.sql, b.edits)
@@ -127,6 +132,8 @@ type binder struct {
 	asJSON map[*pg.Node]*pg.Node
 	// inResults has all that lies in a select list or RETURNING.
 	inResults map[*pg.Node]bool
+	// open has the marks of the names that are ByPath.
+	open map[*pg.Node]string
 	// asTable has what is cast to regclass. InTrigger says that TG_RELID is PL/pgSQL's own.
 	asTable   map[*pg.Node]bool
 	inTrigger bool
@@ -142,6 +149,7 @@ type binder struct {
 func newBinder(s *Site, statement *pg.Node) *binder {
 	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
 	b.words, _ = Words(s.sql)
+	b.open = map[*pg.Node]string{}
 	b.labels, b.asTable = labelsOf(statement, b.words), map[*pg.Node]bool{}
 	walk(statement.ProtoReflect(), func(m proto.Message) {
 		n, ok := m.(*pg.Node)
@@ -237,7 +245,7 @@ func (b *binder) replace(n *pg.Node) {
 	} else {
 		b.identities, b.spellings = append(b.identities, identity), append(b.spellings, variable)
 	}
-	if call := b.asJSON[n]; call != nil && fields != nil && first == last && b.words[first-2].Name {
+	if call := b.asJSON[n]; call != nil && b.open[n] == "" && fields != nil && first == last && b.words[first-2].Name {
 		// No other shard could read an anonymous record, so the code converts it itself.
 		variable, start, end = "pg_catalog."+tree.Builtin(call)+"("+variable+")", int(call.GetFuncCall().Location), b.words[first+2*len(fields)-1].End
 		n = call
@@ -245,7 +253,7 @@ func (b *binder) replace(n *pg.Node) {
 	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
 		return
 	}
-	var mark string
+	mark := b.open[n]
 	if b.inTrigger && len(fields) == 1 && n.GetColumnRef() != nil && nameOf(fields).Name == "tg_relid" {
 		if variable = ownTableName; !b.asTable[n] {
 			variable, mark = ownTable, ownTableMark

@@ -79,6 +79,16 @@ CREATE FUNCTION sluice.may_connect(role oid) RETURNS boolean LANGUAGE sql STABLE
 CREATE FUNCTION sluice.replicates(target oid) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
   RETURN pg_get_userbyid(target) = 'sluice' OR target IN (SELECT role FROM sluice.role_replicators);
 
+-- What pg_roles does not show, for an import's way back. The role 0 has the database's settings. Later settings override earlier ones.
+CREATE FUNCTION sluice.declared_roles(caller sluice.caller DEFAULT current_user) RETURNS TABLE (role oid, password text, createrole boolean, settings text[])
+LANGUAGE plpgsql STABLE STRICT :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.require_operator('read the hashes of passwords', caller);
+  RETURN QUERY SELECT oid, rolpassword, oid IN (SELECT a.role FROM sluice.role_admins a),
+    ARRAY(SELECT unnest(s.settings) FROM sluice.role_settings s WHERE s.role = oid AND database IN (0, (SELECT d.oid FROM pg_database d WHERE datname = current_database())) ORDER BY database)
+  FROM (SELECT oid, rolpassword FROM pg_authid WHERE oid >= 16384 AND NOT rolsuper AND NOT rolreplication AND rolname <> 'sluice' UNION ALL SELECT 0, NULL) AS r;
+END $$;
+
 CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
   'Name', rolname,

@@ -328,6 +328,24 @@ BEGIN
   PERFORM sluice.close_stage(token);
 END $$;
 
+-- Whether ALTER TABLE would be let through: it is not while triggers have yet to fire, and a rewrite is not if the row type is stored.
+CREATE FUNCTION sluice.can_alter(target regclass, rewrites boolean, token bytea) RETURNS boolean
+  LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  BEGIN
+    EXECUTE format('ALTER TABLE ONLY %s ALTER ctid SET STATISTICS 1', target);
+  EXCEPTION WHEN object_in_use THEN
+    RETURN false;
+  WHEN feature_not_supported THEN -- it has come as far as the column
+  END;
+  RETURN NOT rewrites OR NOT EXISTS (
+    WITH RECURSIVE users (class, id) AS (
+      SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE oid = target
+      UNION SELECT classid, objid FROM users JOIN pg_depend ON (refclassid, refobjid) = (class, id) WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
+    SELECT FROM users JOIN pg_class c ON (c.tableoid, c.oid) = (class, id) WHERE relkind NOT IN ('c', 'v'));
+END $$;
+
 -- The label of a scaffold on shard 0 has the name that its key is to get; see ddl/fillkey.go.
 CREATE FUNCTION sluice.mark_filling(target oid, scaffold text, name text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN

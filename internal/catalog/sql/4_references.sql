@@ -10,6 +10,16 @@ $$;
 
 CREATE FUNCTION pg_sluice.is_tidy() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER RETURN (SELECT NOT strays FROM sluice.layout);
 
+-- Whether the query that is deleting a row is like that of a key with so many columns.
+CREATE FUNCTION pg_sluice.is_cascade(pattern text, columns integer) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  caller text;
+BEGIN
+  GET DIAGNOSTICS caller = PG_CONTEXT;
+  caller := split_part(caller, chr(10), 2);
+  RETURN caller LIKE pattern AND strpos(caller, ' AND $' || columns + 1) = 0;
+END $$;
+
 -- Gives a foreign key these triggers in place of those that it has. With none, PostgreSQL checks it again.
 -- One that is called early only lends its condition to PostgreSQL's own check of a deletion.
 CREATE FUNCTION sluice.watch_reference(child regclass, name name, id text, triggers jsonb, token bytea) RETURNS void

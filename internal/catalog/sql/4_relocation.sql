@@ -93,6 +93,19 @@ BEGIN
     NULL, 'pg_catalog, pg_temp');
 END $$;
 
+-- The Entry of a catalog.Unique. Equal ranges exclude each other unless they are empty.
+CREATE FUNCTION pg_sluice.index_entry(index oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format('CASE WHEN %s THEN CASE WHEN num_nulls(%s) = 0 THEN concat(ROW(%2$s)) END END', coalesce(predicate, 'true'), parts)
+  FROM pg_index LEFT JOIN pg_constraint ON (conrelid, conindid, contype) = (indrelid, indexrelid, 'x'),
+    pg_sluice.computed(indrelid, indpred, '(r)') predicate, pg_sluice.computed(indrelid, indexprs, '(r)') expressions, LATERAL (
+      SELECT string_agg(CASE operator WHEN '=' THEN part ELSE format('CASE WHEN NOT isempty(%s) THEN %1$s END', part) END, ', ' ORDER BY n) AS parts,
+        bool_and(operator = '=' OR conexclop[n + 1] = '&&(anyrange, anyrange)'::regoperator) AS understood
+      FROM generate_series(0, indnkeyatts - 1) n, coalesce((SELECT oprname FROM pg_operator WHERE oid = conexclop[n + 1]), '=') operator,
+        coalesce((SELECT format('(r).%I', attname) FROM pg_attribute WHERE (attrelid, attnum) = (indrelid, indkey[n])),
+          format('(ROW(%s)).f%s', expressions, cardinality(array_positions(indkey[:n], 0::smallint)))) part) AS spelled
+  WHERE indexrelid = index AND understood AND num_nulls(predicate, expressions) = num_nulls(indpred, indexprs);
+$$;
+
 -- Returns one table's in their order, with the hashes of their old and new keys, and their unique values unless that spelling is empty.
 -- Nulls say that there is no more room.
 CREATE FUNCTION sluice.take_evicted(name text, spelling text, unique_spelling text, room bigint, token bytea)

@@ -4,11 +4,12 @@
 -- Any role can change a custom setting, and so could forge the time that an audit trigger records. backtrace_functions
 -- is a string that all may read and only a superuser may set, and a list of numbers in it has no effect. They are the
 -- transaction's and the statement's time in microseconds, the primary's term, and the transaction's session and number.
--- A sixth part, in hexadecimal digits, is for session_value, and a seventh counts the transaction's batches.
+-- A sixth part, in hexadecimal digits, is for session_value, and a seventh counts the transaction's batches. After a call, a tenth has the statement's first.
 CREATE FUNCTION sluice.set_clock(numbers text, token bytea) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   -- An assignment, unlike PERFORM, needs no executor.
-  numbers := CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_catalog.set_config('backtrace_functions', numbers, true) END;
+  numbers := CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_catalog.set_config('backtrace_functions',
+    CASE WHEN pg_catalog.textlike(numbers, E'%\\_%') THEN pg_sluice.put_text_aside(numbers) ELSE numbers END, true) END;
 END $$;
 
 CREATE FUNCTION sluice.backend_setting(text, boolean) RETURNS text LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';

@@ -87,9 +87,10 @@ END $$;
 
 CREATE FUNCTION sluice.describe_unique(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (SELECT jsonb_agg(jsonb_build_object('Name', relname, 'Primary', indisprimary, 'Columns', columns,
+  RETURN (SELECT jsonb_agg(jsonb_build_object('Name', relname, 'Primary', indisprimary, 'Excludes', nullif(indisexclusion, false), 'Columns', columns,
       'Uses', (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
         AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR concat(indexprs, indpred) ~ format(':varattno (0|%s) ', attnum))),
+      'Entry', CASE WHEN indisvalid AND indimmediate AND (indisexclusion OR indpred IS NOT NULL OR indexprs IS NOT NULL) THEN pg_sluice.index_entry(indexrelid) END,
       -- For a split's strays, a global key's index passes for a deferrable one.
       'Exact', NOT indisexclusion AND indisvalid AND indpred IS NULL AND cardinality(columns) = indnkeyatts
         AND (indimmediate OR NOT EXISTS (SELECT FROM pg_constraint WHERE (conrelid, conindid) = (target, indexrelid) AND contype <> 'f' AND condeferrable)))

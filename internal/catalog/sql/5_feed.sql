@@ -25,14 +25,21 @@ BEGIN
       SELECT tick, counter FROM sluice.outcomes o WHERE (o.session, o.seq) = (t.session, t.seq) AND attempt IS NOT NULL LIMIT 1) AS o ON true) AS p;
 END $$;
 
--- The first change of a batch also says what the whole of it frees, up to a million values.
+-- Rows without a line tell what is to come. A transaction's first lists the batches in which statements began that will free something.
+-- At each of those, another has all that they free, up to a million values.
 CREATE FUNCTION pg_sluice.read_changes(xids xid8[]) RETURNS TABLE (batch bigint, line text, frees bytea, takes bytea, will_free bytea) LANGUAGE plpgsql STABLE
-  SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+  SET enable_seqscan = off SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
   RETURN QUERY SELECT c.* FROM unnest(xids) wanted, LATERAL (
-    SELECT r.batch, r.line, r.frees, r.takes, CASE WHEN row_number() OVER w = 1 THEN substr(string_agg(r.frees, '') OVER w, 1, 8000000) END
-    FROM sluice.feed_rows r WHERE xid = wanted WINDOW w AS (PARTITION BY r.batch ORDER BY place ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
-    ORDER BY r.batch, place) AS c;
+    WITH freed AS (
+      SELECT CASE WHEN substr(r.frees, 1, 8) = int8send(0) THEN ('x' || encode(substr(r.frees, 9, 8), 'hex'))::bit(64)::bigint ELSE r.batch END AS begun,
+        substr(string_agg(r.frees, ''), 1, 8000000) AS claims
+      FROM sluice.feed_rows r WHERE xid = wanted AND r.frees <> '' GROUP BY 1)
+    SELECT r.batch, r.line, r.frees, r.takes, r.list FROM (
+      SELECT r.batch, place, r.line, r.frees, r.takes, NULL::bytea AS list FROM sluice.feed_rows r WHERE xid = wanted
+      UNION ALL SELECT begun, NULL, NULL, claims, NULL, NULL FROM freed
+      UNION ALL SELECT -1, NULL, NULL, NULL, NULL, string_agg(int8send(begun), '' ORDER BY begun) FROM freed HAVING count(*) > 0
+    ) AS r ORDER BY r.batch, place NULLS FIRST) AS c;
 END $$;
 
 CREATE FUNCTION pg_sluice.purge_changes(xids xid8[]) RETURNS void LANGUAGE sql SET enable_seqscan = off AS $$
@@ -57,6 +64,7 @@ $$;
 CREATE FUNCTION pg_sluice.tend_feed(now bigint) RETURNS void LANGUAGE sql AS $$
   DELETE FROM sluice.feed_slots WHERE temporary AND held_until < now;
   UPDATE sluice.feed_slots SET holder = NULL, pid = NULL, held_until = NULL WHERE held_until < now;
+  DELETE FROM sluice.slot_gaps WHERE slot NOT IN (SELECT name FROM sluice.feed_slots);
   DELETE FROM sluice.feed_log WHERE beyond <= (SELECT pg_sluice.restart_position(min(confirmed)) FROM sluice.feed_slots WHERE NOT lost);
 $$;
 

@@ -14,19 +14,54 @@ BEGIN
       HINT = 'The old row counts too, if its replica identity is FULL or changes.';
   ELSIF told[7] IS NULL THEN
     PERFORM sluice.refuse_code('a published table cannot be written from here', 'Write it from a statement, function or trigger.');
+  ELSIF told[10] IS NOT NULL THEN
+    frees := int8send(0) || int8send(told[10]::bigint) || nullif(frees, '');
+    takes := int8send(0) || int8send(told[10]::bigint) || nullif(takes, '');
   END IF;
   INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), line, frees, takes);
   RETURN false;
 END $$;
 
+-- A text's statements, without their comments, and with a sign for each string and quoted name.
+CREATE FUNCTION pg_sluice.bare_statements(source text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE STRICT AS $f$
+DECLARE
+  token text;
+  depth integer := 0;
+  bare text[];
+BEGIN
+  WHILE source <> '' LOOP
+    token := substring(source FROM CASE WHEN depth > 0 THEN '^(?:/\*|\*/|[^*/]+|.)'
+      ELSE $r$^(?:/\*|--[^\n\r]*|"[^"]*"|'[^']*'|[eE]'(?:[^'\\]|\\.|'')*'|\$\w*\$|\w[\w$]*|\s+|.)$r$ END);
+    source := substr(source, length(token) + 1);
+    IF depth > 0 OR token = '/*' THEN
+      depth := depth + CASE token WHEN '/*' THEN 1 WHEN '*/' THEN -1 ELSE 0 END;
+      token := ' ';
+    ELSIF token ~ '^\$\w*\$$' THEN
+      source := substr(source, strpos(source, token) + length(token));
+    END IF;
+    bare := bare || CASE WHEN token ^@ '--' THEN ' ' WHEN token ~ '["'']$' THEN '?' ELSE token END;
+  END LOOP;
+  RETURN ARRAY(SELECT s FROM string_to_table(array_to_string(bare, ''), ';') s WHERE s ~ '\S');
+END $f$;
+
 CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+  stack text;
+  frame text[];
   statement text;
 BEGIN
-  -- If PL/pgSQL runs the statement, the frame below this one has its text.
-  GET DIAGNOSTICS statement = PG_CONTEXT;
-  statement := coalesce((regexp_match(statement, '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '))[1], sluice.backend_query());
-  statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+  -- The frame below this one has the text of PL/pgSQL's statement, or the number of an SQL function's, whose name need not be unique.
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  frame := regexp_match(stack, '^[^\n]*\nSQL function "([^\n]*)" statement (\d+)');
+  IF frame IS NULL THEN
+    statement := coalesce((regexp_match(stack, '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '))[1], sluice.backend_query());
+    statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+  ELSE
+    SELECT statements[frame[2]::integer] INTO statement FROM pg_proc, pg_sluice.bare_statements(prosrc) statements
+    WHERE proname = frame[1]::name AND statements[frame[2]::integer] ~* '^\s*truncate\M'
+    ORDER BY strpos(lower(prosrc), lower(tg_table_name)) = 0, pronamespace <> quote_ident(tg_table_schema)::regnamespace;
+    statement := coalesce(statement, '');
+  END IF;
   PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
   RETURN NULL;
 END $$;
@@ -86,36 +121,6 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
 END $$;
 
--- The columns of each unique key of a distributed table. They are no part of its layout, since shards build indexes at their own pace.
--- A predicate is left out if it names users' objects, which a writer may have no right to.
-CREATE FUNCTION pg_sluice.handed_keys(target oid) RETURNS TABLE (columns name[], used name[], predicate text, global boolean) LANGUAGE sql STABLE AS $$
-  SELECT DISTINCT array_agg(a.attname ORDER BY a.attname) FILTER (WHERE keyed), array_agg(a.attname ORDER BY a.attname),
-    min(pg_get_expr(indpred, target)) FILTER (WHERE indpred::text !~ '(id|no|type) [0-9]{5}'), bool_and(a.attnum <> k.attnum OR NOT keyed) OR bool_or(indexprs IS NOT NULL)
-  FROM sluice.shard_keys k JOIN pg_index ON indrelid = relation AND indisunique JOIN pg_attribute a ON attrelid = relation AND a.attnum > 0,
-    format(':varattno %s ', a.attnum) mention, coalesce(a.attnum = ANY (indkey[:indnkeyatts - 1]) OR indexprs::text ~ mention, false) keyed
-  WHERE relation = target AND (keyed OR indpred::text ~ mention) GROUP BY indexrelid HAVING bool_or(keyed) ORDER BY 1, 2, 3, 4;
-$$;
-
-CREATE FUNCTION pg_sluice.row_of(side text, columns name[]) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT 'ROW(' || string_agg(format('%s.%I', side, c), ', ') || ')' FROM unnest(columns) c;
-$$;
-
--- Like row_of, with the hash of each value whose type prints equal ones in several ways. Not all types hash alike on all shards.
-CREATE FUNCTION pg_sluice.key_of(target oid, side text, columns name[]) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT 'ROW(' || string_agg(format(CASE WHEN base = ANY ('{numeric, numeric[], numrange, real, float8, interval, jsonb, bpchar}'::regtype[])
-    THEN 'hash_record_extended(ROW(%s.%I), 0)' ELSE '%s.%I' END, side, attname), ', ' ORDER BY attname) || ')'
-  FROM pg_attribute, sluice.base_type(atttypid, -1) WHERE attrelid = target AND attname = ANY (columns);
-$$;
-
--- SQL for the hashes of those keys in the row OLD or NEW. Two equal hashes only suggest an order, so they need not be exact.
-CREATE FUNCTION pg_sluice.key_hashes(target oid, event text, side text) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(string_agg(format('CASE WHEN %s THEN int8send(hashtextextended(lower(%s::text COLLATE "C"), %s)) ELSE %L END',
-    concat_ws(' AND ', 'true', CASE WHEN event = 'UPDATE' THEN format('record_image_ne(%s, %s)', pg_sluice.row_of('OLD', used), pg_sluice.row_of('NEW', used)) END,
-      'pg_sluice.passes(' || quote_literal(predicate) || ', ' || side || '.*) = 1'),
-    pg_sluice.key_of(target, side, columns), hashtext(columns::text), ''), ' || '), 'NULL')
-  FROM pg_sluice.handed_keys(target) WHERE event = 'UPDATE' OR (event, side) = ('DELETE', 'OLD') OR (event, side) = ('INSERT', 'NEW') AND global;
-$$;
-
 -- A line is the action, the layout's id, a digit for each filter, a space, and the old and the new row. See ParseChange in package pgoutput.
 CREATE FUNCTION pg_sluice.add_captures(target regclass, id text, layout jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -132,7 +137,7 @@ BEGIN
       THEN format('pg_sluice.lacks_identity(%L, %L)', relname, lower(event))
       ELSE format('pg_sluice.capture(%L::text%s, %s, %s, %s)', left(event, 1) || left(id, 16),
       (SELECT string_agg(format(' || (' || digit || ')::text', filter), '') FROM unnest(filters) filter), arguments,
-      pg_sluice.key_hashes(target, event, 'OLD'), pg_sluice.key_hashes(target, event, 'NEW')) END)
+      pg_sluice.claims(target, event, 'OLD'), pg_sluice.claims(target, event, 'NEW')) END)
     FROM (VALUES ('INSERT', 'pg_sluice.passes(%L, NEW.*)', 'NULL, NEW.*'), ('DELETE', '2 * pg_sluice.passes(%L, OLD.*)', 'OLD.*, NULL'),
       ('UPDATE', '2 * pg_sluice.passes(%L, OLD.*) + pg_sluice.passes(%1$L, NEW.*)', old_row || ', NEW.*')) AS events (event, digit, arguments), pg_class
     WHERE oid = target AND relkind = 'r';
@@ -144,8 +149,11 @@ CREATE FUNCTION sluice.watch_publications() RETURNS void LANGUAGE plpgsql SET se
 DECLARE
   t record;
   muted CONSTANT boolean := EXISTS (TABLE sluice.muted_publications);
+  locked oid[];
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc) THEN
+  IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc)
+    AND NOT EXISTS (SELECT FROM sluice.publication_names WHERE gap IS NULL)
+  THEN
     RETURN;
   END IF;
   PERFORM pg_sluice.mute_publications(false);
@@ -153,7 +161,7 @@ BEGIN
       SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
       WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
     ), wanted AS (
-      SELECT relation, left(md5(layout::text), 16) || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.handed_keys(relation) k),
+      SELECT relation, left(md5(layout::text), 16) || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
           -- Conditions name columns by their numbers.
           ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1))), 8) AS id, layout, publications,
         (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
@@ -163,6 +171,7 @@ BEGIN
       FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
     ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
   LOOP
+    locked := locked || t.relation;
     IF t.oids IS NULL THEN
       PERFORM pg_sluice.add_captures(t.relation, t.id, t.layout);
       INSERT INTO sluice.feed_layouts SELECT left(t.id, 16), pg_sluice.feed_layout(t.relation, t.publications, true) WHERE sluice.own_shard() = 0
@@ -174,7 +183,7 @@ BEGIN
       UPDATE pg_class SET relname = relname WHERE oid = t.relation;
     END IF;
   END LOOP;
-  PERFORM pg_sluice.mute_publications(muted);
+  PERFORM pg_sluice.mute_publications(muted), pg_sluice.watch_names(locked);
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.watch_publications FROM PUBLIC;
 

@@ -26,12 +26,27 @@ CREATE OR REPLACE FUNCTION pg_catalog.inet_server_port() RETURNS integer LANGUAG
 
 CREATE FUNCTION sluice.backend_query() RETURNS text LANGUAGE internal PARALLEL RESTRICTED AS 'current_query';
 
+-- A long text comes between underscores. It is decoded once, and kept where now() and its kin do not copy it.
+-- Any role can change that setting, so the text's digest stays with the rest, which this returns.
+CREATE FUNCTION pg_sluice.put_text_aside(told text) RETURNS text LANGUAGE sql
+  RETURN CASE WHEN strpos(told, '_') = 0 THEN told
+    WHEN set_config('sluice.long_text', convert_from(decode(split_part(told, '_', 2), 'hex'), 'UTF8'), true) IS NOT NULL
+    THEN split_part(told, '_', 1) || split_part(told, '_', 3) END;
+
+CREATE FUNCTION sluice.is_client_query(query text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+  RETURN encode(sha256(convert_to(query, 'SQL_ASCII')), 'hex') = sluice.session_value('query digest');
+
 -- A backend that is told nothing is not running a client's statement.
 CREATE FUNCTION sluice.client_query() RETURNS text LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
 DECLARE
   query pg_catalog.text := sluice.session_value('query');
 BEGIN
-  IF query IS NULL AND sluice.told(6) IS NOT NULL THEN
+  IF query IS NULL AND sluice.session_value('query digest') IS NOT NULL THEN
+    query := sluice.backend_setting('sluice.long_text', true);
+    IF sluice.is_client_query(query) IS NOT TRUE THEN
+      RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'current_query() has lost the text of its statement', HINT = 'Leave the setting sluice.long_text alone.';
+    END IF;
+  ELSIF query IS NULL AND sluice.told(6) IS NOT NULL THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'current_query() cannot give a long statement to code that is only known at run time',
       HINT = 'Call it outside EXECUTE, and pass its value on with USING.';
   END IF;

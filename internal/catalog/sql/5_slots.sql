@@ -42,6 +42,7 @@ BEGIN
   ELSE
     INSERT INTO sluice.feed_slots VALUES (slot, true, at, false, holder, pid, held_until);
   END IF;
+  DELETE FROM sluice.slot_gaps g WHERE g.slot = create_slot.slot;
   RETURN pg_lsn(at);
 END $$;
 
@@ -81,6 +82,25 @@ SELECT name AS slot_name, 'pgoutput'::name AS plugin, 'logical'::text AS slot_ty
   CASE WHEN lost THEN 'lost' ELSE 'reserved' END AS wal_status, NULL::bigint AS safe_wal_size, false AS two_phase
 FROM sluice.feed_slots, pg_database d WHERE datname = current_database();
 GRANT SELECT ON sluice.pg_replication_slots TO PUBLIC;
+
+-- Users' views and code get PostgreSQL's own view, which shows the shard's slots to the superuser alone.
+DO $$
+DECLARE
+  patience CONSTANT text := current_setting('lock_timeout');
+BEGIN
+  IF pg_get_viewdef('pg_catalog.pg_replication_slots') NOT LIKE '%feed_slots%' THEN
+    SET LOCAL allow_system_table_mods = on;
+    SET LOCAL lock_timeout = '1ms';
+    EXECUTE (SELECT format('CREATE OR REPLACE VIEW pg_catalog.pg_replication_slots AS SELECT * FROM (%s) own WHERE session_user = %L UNION ALL SELECT %s FROM (%s) feed WHERE session_user <> %2$L',
+        rtrim(pg_get_viewdef('pg_catalog.pg_replication_slots'), ';'), 'postgres',
+        string_agg(coalesce(quote_ident(f.attname), 'NULL::' || a.atttypid::regtype), ', ' ORDER BY a.attnum), rtrim(pg_get_viewdef('sluice.pg_replication_slots'), ';'))
+      FROM pg_attribute a LEFT JOIN pg_attribute f ON (f.attrelid, f.attname) = ('sluice.pg_replication_slots'::regclass, a.attname)
+      WHERE a.attrelid = 'pg_catalog.pg_replication_slots'::regclass);
+    PERFORM set_config('lock_timeout', patience, true);
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  NULL; -- A prepared transaction has read it. The next upgrade tries again.
+END $$;
 
 CREATE FUNCTION pg_sluice.require_replicator(caller name) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

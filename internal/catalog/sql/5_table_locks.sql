@@ -83,3 +83,12 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR undefined_table THEN
   RAISE serialization_failure USING MESSAGE = 'a table that the transaction has read is locked by another';
 END $$;
+
+-- Tells the node of the locks that a handler may give up before they are listed, as sluice.tell_lock does. It gives true.
+CREATE FUNCTION sluice.tell_table_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE INFO 'locked %', array_to_string(ARRAY(SELECT concat(mode, ':', encode(sluice.claimed_as(relation), 'hex')) FROM pg_lock_status()
+    WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode <> 'AccessShareLock'
+      AND (SELECT relpersistence = 't' FROM pg_class WHERE oid = relation) IS NOT TRUE), ' ') USING ERRCODE = 'SL0CK';
+  RETURN true;
+END $$;

@@ -176,7 +176,7 @@ DECLARE
   role CONSTANT name := given ->> 'Role';
   told CONSTANT text := sluice.backend_setting('backtrace_functions', false);
   unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean)
-    || set_config('backtrace_functions', concat_ws(',', given ->> 'Told', encode(convert_to(role, 'UTF8'), 'hex'),
+    || set_config('backtrace_functions', concat_ws(',', pg_sluice.put_text_aside(given ->> 'Told'), encode(convert_to(role, 'UTF8'), 'hex'),
       greatest(0, (given -> 'Triggers')::integer - sluice.backend_trigger_depth())), true);
   relocates CONSTANT boolean := strpos(given ->> 'SQL', :RELOCATION_MARK) > 0;
   result json;
@@ -244,7 +244,8 @@ END $$;
 CREATE FUNCTION pg_sluice.await(state bigint[], report json) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   reply CONSTANT jsonb := pg_sluice.serve('call', report);
-  unused text := set_config('backtrace_functions', concat(reply ->> 'Told', ',', sluice.told(8), ',', sluice.told(9)), true)
+  unused text := set_config('backtrace_functions', concat(pg_sluice.put_text_aside(reply ->> 'Told'), ',', sluice.told(8), ',', sluice.told(9), ',',
+      coalesce(sluice.told(10), sluice.told(7))), true)
     || pg_sluice.set_state(ARRAY[state[1], (reply -> 'Standing')::bigint, 0] || state[4:7] || 0::bigint || state[9:]);
 BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;

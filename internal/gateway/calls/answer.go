@@ -43,7 +43,7 @@ func (a *Answer) Reads() bool {
 
 func (a *Answer) limit() int {
 	switch a.Want {
-	case routine.WantRows, routine.WantReturned, routine.WantExecuted, routine.WantLoop, routine.WantCursor, routine.WantEach, routine.WantUnfetched, routine.WantBlockLoop:
+	case routine.WantRows, routine.WantReturned, routine.WantExecuted, routine.WantLoop, routine.WantCursor, routine.WantEach, routine.WantUnfetched:
 		return math.MaxInt
 	case routine.WantStrict, routine.WantValue:
 		return 2

@@ -21,6 +21,39 @@ type Order struct {
 	// watched says that after is made as the rows are written. Written counts them.
 	watched bool
 	written int
+	// round, if set, has the parts in the order in which they go through each row. Turn counts their turns, and idle those since a call.
+	round      []int
+	turn, idle int
+}
+
+// maxIdleRows is for how many rows without a call the copies stay in step.
+const maxIdleRows = 128
+
+// KeepInStep has the copies of a reference table go through its rows together, since each cascades to its own shard's children.
+// The part whose triggers call comes last for each row, unless they fire before the cascades.
+func (o *Order) KeepInStep(caller int, firesFirst bool) {
+	for i := range o.passed {
+		o.round = append(o.round, (caller+1+i)%len(o.passed))
+	}
+	if firesFirst {
+		slices.Reverse(o.round)
+	}
+}
+
+// nextInStep returns -1 if no copy waits for its next row.
+func (o *Order) nextInStep(stops []*shardwire.Callback) (part int, passes int64) {
+	passes = 1
+	if o.idle >= maxIdleRows*len(o.round) {
+		o.turn, passes = 0, AllRows
+	}
+	for range o.round {
+		part = o.round[o.turn%len(o.round)]
+		o.turn, o.idle = o.turn+1, o.idle+1
+		if !stops[part].Ended && stops[part].Cue == shardwire.CueAfter {
+			return part, passes
+		}
+	}
+	return -1, 0
 }
 
 // NewOrder takes the shard of each part and, if they have an order, of each row.
@@ -46,6 +79,7 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	}
 	calling := func(c *shardwire.Callback) bool { return !c.Ended && c.Cue == "" }
 	if calling(stops[last]) {
+		o.idle = 0
 		return last, 0
 	}
 	if part = slices.IndexFunc(stops, calling); part >= 0 {
@@ -55,6 +89,9 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 		return part, 0
 	}
 	if part, passes = earliestRow(stops, shardwire.CueBefore, o.before, func(i int) int { return stops[i].Row }); part >= 0 {
+		return part, passes
+	}
+	if part, passes = o.nextInStep(stops); part >= 0 {
 		return part, passes
 	}
 	if part, passes = earliestRow(stops, shardwire.CueAfter, o.after, func(i int) int { return o.passed[i] }); part >= 0 {

@@ -53,7 +53,7 @@ type Statement struct {
 
 // Result is what a statement gave.
 type Result struct {
-	// Messages are for the client: notices and rows, and last the CommandComplete.
+	// Messages are for the client: notices and rows, and last the CommandComplete. After an error they are the notices before it.
 	Messages []byte
 	// Catalog is what the transaction plans with from now on. If it is Private, the session keeps it until the
 	// transaction or attempt ends, and goes back to the earlier one on ROLLBACK TO SAVEPOINT.
@@ -101,7 +101,7 @@ func (r *Runner) Run(s Statement) (Result, error) {
 		err = c.announceDDL()
 	}
 	if err != nil {
-		return Result{Locks: c.took}, err
+		return Result{Messages: c.lastWords, Locks: c.took}, err
 	}
 	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, nil
 }
@@ -134,7 +134,7 @@ func (c *change) run() error {
 	}
 	switch n := c.Tree.Node.(type) {
 	case *pg.Node_LockStmt:
-		return c.lockTables(n.LockStmt)
+		return c.lockWithTemporary(n.LockStmt)
 	case *pg.Node_VacuumStmt:
 		return c.runOn(c.all())
 	case *pg.Node_DoStmt:

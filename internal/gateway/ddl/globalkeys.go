@@ -3,6 +3,7 @@ package ddl
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -38,8 +39,14 @@ func (c *change) keepGlobalKeys() error {
 		switch k, old := is[id], was[id].GlobalKey; {
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
-		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.reindexes(k):
+		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
+		case c.reindexes(k):
+			if ok, err := c.canRebuild(k); err != nil {
+				return err
+			} else if ok {
+				stale[k.Table.OID] = append(stale[k.Table.OID], k)
+			}
 		}
 	}
 	if emptied != nil {
@@ -104,6 +111,23 @@ func (c *change) reindexes(k catalog.TableKey) bool {
 	return false
 }
 
+// canRebuild warns if REINDEX has to leave a key's entries as they are. PostgreSQL would refuse to alter its table, and not to reindex it.
+func (c *change) canRebuild(k catalog.TableKey) (bool, error) {
+	rewrites := c.mayMissRows(k.Table)
+	if !rewrites && !k.Deferrable {
+		return true, nil
+	}
+	replies, err := c.send(c.all(), privileged("can_alter", k.Table.QualifiedName(), strconv.FormatBool(rewrites)))
+	if err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(replies[0], func(r reply) bool { return r.value() != "t" }) {
+		c.notify("WARNING", "01000", "Run REINDEX in a transaction of its own.", "the entries of the global key %s are not made anew", k.Name)
+		return false, nil
+	}
+	return true, nil
+}
+
 // publishRebuilt is publish for a REINDEX. The shards' own indexes are new, and the entries follow.
 func (c *change) publishRebuilt() error {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(c.after.TableKeys())), c.reindexes) {
@@ -160,10 +184,14 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 	return err
 }
 
+func (c *change) mayMissRows(r *catalog.Relation) bool {
+	moved := c.newlySpread(r) && c.after.Shards > 1
+	return c.Options.Level == txn.RepeatableRead && c.Txn.TookSnapshot() && !moved && !c.rewrote(r)
+}
+
 // seeAllRows is adoptRows, where the transaction's snapshot may lack some.
 func (c *change) seeAllRows(r *catalog.Relation, shards []int) error {
-	moved := c.newlySpread(r) && c.after.Shards > 1
-	if c.Options.Level != txn.RepeatableRead || !c.Txn.TookSnapshot() || moved || c.rewrote(r) {
+	if !c.mayMissRows(r) {
 		return nil
 	}
 	c.narrow = false // as for any repair

@@ -48,6 +48,7 @@ func (c *change) lockAccess(s *pg.LockStmt) shardwire.Access {
 	access.Care |= shardwire.Traceless
 	tables := c.before.Tables(locked, catalog.Reads)
 	switch {
+	case c.namesTemporary(s.Relations[0]): // then all are, and have no earlier holders
 	case s.Mode == accessShareMode:
 		access.Reads, access.Uses = tables, locked.Uses(locked)
 	case slices.ContainsFunc(s.Relations, func(name *pg.Node) bool { return c.relation(name.GetRangeVar()) == nil }):

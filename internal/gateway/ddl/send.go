@@ -145,6 +145,9 @@ func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]repl
 	for i, part := range parts {
 		r, err := read(run, i)
 		if err != nil {
+			if part.SQL == c.SQL {
+				c.lastWords = noticesIn(r.messages)
+			}
 			return nil, tidy(err, part.SQL == c.SQL)
 		}
 		replies[i/len(shards)] = append(replies[i/len(shards)], r)
@@ -179,6 +182,15 @@ func read(run *txn.Run, i int) (r reply, err error) {
 		}
 		r.messages = append(r.messages, messages...)
 	}
+}
+
+func noticesIn(messages []byte) (notices []byte) {
+	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+		if m.Type() == 'N' {
+			notices = append(notices, m...)
+		}
+	}
+	return notices
 }
 
 // tidy removes from an error what points into text that the client did not send, and makes a conflict of a clash in a catalog.

@@ -79,8 +79,17 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	if bound := c.before.GuardBlock(source); bound != source {
 		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
 	}
+	if u.Dynamic && u.Catches && u.Reach <= catalog.ShardZero {
+		if telling := routine.TellLocks(source); telling != source {
+			source, c.SQL = telling, "DO "+sqltext.Literal(telling)
+		}
+	}
+	body := source
 	if u.SetsConstraints {
-		c.SQL = "DO " + sqltext.Literal(routine.NoteConstraints(source))
+		body = routine.NoteConstraints(body)
+	}
+	if body = c.before.PaceBlock(body); body != source {
+		c.SQL = "DO " + sqltext.Literal(body)
 	}
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
 		return c.runCode(source)
@@ -109,7 +118,7 @@ func (c *change) runPlain(u catalog.Usage) error {
 		return err
 	}
 	r, err := read(run, 0)
-	c.messages, c.tag = r.messages, r.tag
+	c.messages, c.tag, c.lastWords = r.messages, r.tag, noticesIn(r.messages)
 	return cmp.Or(err, run.Close())
 }
 

@@ -55,6 +55,35 @@ func (c *change) runTemporary() (handled bool, err error) {
 	return true, c.defineTemporary(c.own())
 }
 
+// lockWithTemporary runs a LOCK that may name temporary tables. Those come last, since nobody else can hold them.
+func (c *change) lockWithTemporary(s *pg.LockStmt) error {
+	shared := slices.DeleteFunc(slices.Clone(s.Relations), c.namesTemporary)
+	if len(shared) == len(s.Relations) {
+		return c.lockTables(s)
+	}
+	narrow := func(names []*pg.Node) (err error) {
+		c.Tree = &pg.Node{Node: &pg.Node_LockStmt{LockStmt: &pg.LockStmt{Relations: names, Mode: s.Mode, Nowait: s.Nowait}}}
+		c.SQL, err = tree.Print(c.Tree)
+		return err
+	}
+	if len(shared) > 0 {
+		if err := narrow(shared); err != nil {
+			return err
+		}
+		if err := c.lockTables(c.Tree.GetLockStmt()); err != nil {
+			return err
+		}
+	}
+	if err := narrow(slices.DeleteFunc(slices.Clone(s.Relations), func(n *pg.Node) bool { return !c.namesTemporary(n) })); err != nil {
+		return err
+	}
+	return c.runOn(first)
+}
+
+func (c *change) namesTemporary(n *pg.Node) bool {
+	return c.before.IsTemporary(n.GetRangeVar().Schemaname, n.GetRangeVar().Relname)
+}
+
 // Gathered rows get their collations from their table, which other shards do not have.
 const refuseCollations = `SELECT sluice.refuse('a column of a temporary table cannot have a collation of its own', 'Use COLLATE in the query.')
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute ON attrelid = c.oid
@@ -63,7 +92,7 @@ const refuseCollations = `SELECT sluice.refuse('a column of a temporary table ca
 // OnTemporary is the Access of a statement that changes only temporary tables, and runs no code.
 var OnTemporary = shardwire.Access{Proof: shardwire.Proved, Sight: shardwire.Blind, Sequences: shardwire.Draws, Keys: shardwire.Keys{All: true}, Writes: shardwire.UnknownTables}
 
-// selectTemporaryCode tells whether the temporary tables depend on a user's code, and gives a query of all their expressions.
+// selectTemporaryCode tells whether the temporary tables depend on a user's code, and gives a query of all their expressions, and their deferrable constraints.
 // pg_depend leaves out built-in objects, except the functions that Sluice has replaced. A domain may have a default.
 const selectTemporaryCode = `WITH tables AS (SELECT oid FROM pg_catalog.pg_class WHERE oid >= 16384 AND relnamespace = pg_catalog.pg_my_temp_schema()),
 	parts (class, oid, owner, expression) AS (
@@ -75,7 +104,8 @@ const selectTemporaryCode = `WITH tables AS (SELECT oid FROM pg_catalog.pg_class
 			OR d.refclassid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND (SELECT pronamespace <> 'pg_catalog'::pg_catalog.regnamespace FROM pg_catalog.pg_proc WHERE oid = d.refobjid)
 			OR d.refclassid = 'pg_catalog.pg_type'::pg_catalog.regclass AND (SELECT typtype = 'd' FROM pg_catalog.pg_type WHERE oid = d.refobjid)),
 		pg_catalog.concat('SELECT ', (SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(expression, owner), ', ') FROM parts),
-			(SELECT '; SELECT nextval(NULL)' FROM pg_catalog.pg_attribute WHERE attrelid IN (TABLE tables) AND attidentity <> '' LIMIT 1))`
+			(SELECT '; SELECT nextval(NULL)' FROM pg_catalog.pg_attribute WHERE attrelid IN (TABLE tables) AND attidentity <> '' LIMIT 1)),
+		(SELECT pg_catalog.string_agg(pg_catalog.format('pg_temp.%I', conname), ', ') FROM pg_catalog.pg_constraint WHERE conrelid IN (TABLE tables) AND condeferrable)`
 
 var errTemporaryDefinition = sqlerr.Unsupported("Use now() for the time, and leave out INHERITS and functions that use distributed tables.",
 	"this definition of a temporary table is not supported")
@@ -141,7 +171,7 @@ func (c *change) noteTemporaryCode(row []string) {
 	plain := row[0] == "f" && !u.Code && !u.Unbounded && !u.Holds && !u.Stores && !u.Recalls && !u.Resets && !u.Query && u.Sets == nil
 	tables := slices.Clone(c.after.Temporary)
 	for i := range tables {
-		tables[i].Plain, tables[i].Draws = plain, u.Draws
+		tables[i].Plain, tables[i].Draws, tables[i].Deferrable = plain, u.Draws, row[2]
 	}
 	if c.after != c.before {
 		c.after = c.after.WithTemporary(tables)

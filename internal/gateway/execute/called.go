@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/calls"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -54,7 +55,6 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
 	env := r.env.forCaller(call)
-	env.Lone = env.Lone && r.query() != nil && (r.query().Command == "DO" || r.query().Command == "CALL")
 	s, q, err := r.x.calledStatement(env, call)
 	if err == nil {
 		err = cmp.Or(c.check(call, q), c.handOverNotes(i, q))
@@ -73,7 +73,7 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 
 func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement, q *plan.Query, err error) {
 	path := env.callersPath()
-	sql := routine.ExpandRows(call.SQL, len(call.Types), func(n int) []string {
+	sql := routine.ExpandRows(routine.SettleNames(call.SQL, confine.NamesOn(env.Catalog, path)), len(call.Types), func(n int) []string {
 		return cmp.Or(env.Catalog.TypeByOID(env.Catalog.BaseType(call.Types[n])), &catalog.Type{}).FieldNames
 	})
 	if s.Plan, err = x.called.Plan(env.Context, env.Catalog, path, sql); err != nil {
@@ -133,13 +133,12 @@ func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
 }
 
 // postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
-// Lone is as in Env.
-func postponed(want routine.Want, q *plan.Query, lone bool) (p *plan.Postponed, err error) {
+func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {
 	forEachRow := q.Fetching == plan.RunsForEachRow
 	switch {
-	case want == routine.WantUnfetched && forEachRow, want == routine.WantBlockLoop && forEachRow && lone:
+	case want == routine.WantUnfetched && forEachRow:
 	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), want == routine.WantCursor && q.Fetching > plan.RunsAtOnce,
-		(want == routine.WantLoop || want == routine.WantBlockLoop || want == routine.WantEach) && forEachRow:
+		(want == routine.WantLoop || want == routine.WantEach) && forEachRow:
 		p = q.Postpone()
 	default:
 		return nil, nil
@@ -187,7 +186,7 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err != nil {
 		return "", err
 	}
-	late, err := postponed(answer.Want, q, env.Lone)
+	late, err := postponed(answer.Want, q)
 	if err != nil {
 		return "", err
 	}

@@ -69,9 +69,6 @@ type Env struct {
 	// GatherMemory is how many bytes of a step's rows count as few.
 	GatherMemory int64
 
-	// Lone says that the statement is outside any transaction block. On PostgreSQL the loops of CALL and DO then fetch no rows ahead.
-	Lone bool
-
 	// Last is the shard to which statements were last sent, if that was one.
 	Last int
 	// Sent, unless nil, gets each shard to which statements are sent.

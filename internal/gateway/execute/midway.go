@@ -22,7 +22,7 @@ type midwayNotes struct {
 // handOverNotes comes before q runs for a call of part i.
 func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	r := c.run
-	if !q.ChangesGlobalKeys && !c.mayHaveWritten(q, false) {
+	if !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || r.missesUpsert(q)) {
 		return nil
 	}
 	var shards []int
@@ -61,6 +61,20 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	}
 	r.keyWrites.byCode.Add(side.keyWrites.byCode)
 	return c.kept.notices.add(side.keyWrites.checker.Notices)
+}
+
+// missesUpsert reports whether the statement is an upsert that meets rows elsewhere, and q uses neither an entry nor a row that it may move.
+func (r *Run) missesUpsert(q *plan.Query) bool {
+	cat := r.env.Catalog
+	target := cat.RelationByOID(r.keyWrites.checker.Target.Table)
+	if r.keyWrites.misplaced == nil || target == nil {
+		return false
+	}
+	moving := cat.ActedOnFrom(target)
+	return !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
+		used := cat.RelationByOID(oid)
+		return used == nil || used.GlobalKeys != nil || slices.Contains(moving, used)
+	})
 }
 
 // spareChecks follows the batch. Its shards have told whether they have notes, so the others need not be asked.
@@ -114,6 +128,9 @@ func (r *Run) writesRows() bool {
 // rowOrder returns the shard of each row, unless the shards may as well fire their triggers one after another.
 func (r *Run) rowOrder() []int {
 	if len(r.jobs) == 0 || !r.env.Catalog.CallsRowByRow(r.jobs[0].statement.Plan.Reached()) {
+		return nil
+	}
+	if r.keyWrites != nil && r.keyWrites.misplaced == nil && !r.env.Catalog.CallsAtHome(r.jobs[0].statement.Plan.Reached()) {
 		return nil
 	}
 	return r.owners

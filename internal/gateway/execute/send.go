@@ -136,6 +136,9 @@ func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
 		b.Flags = shardwire.Deferrable
 	}
 	b.More, b.Belated = r.keyWrites.midway, !r.keyWrites.midway
+	if q := r.query(); q != nil {
+		b.CodeFirst = q.CodeFirst && r.env.txn.ReadsCommitted()
+	}
 	if w := r.keyWrites; w.acting {
 		w.acting, b.Times = false, r.times
 		for i := range parts {

@@ -18,53 +18,72 @@ const (
 	willFreeColumn
 )
 
-const hashSize = 8
-
 // branch is what is left of a transaction's changes on one shard.
 type branch struct {
 	*survey.Cursor
 	left int64
-	// willFree counts the unique values that the rest of its current batch frees.
-	willFree map[wal.LSN]int
+	held held
+	// freeing has, in order, the first batch of each statement that frees something here.
+	freeing []wal.LSN
 }
 
-func (b *branch) isIn(batch wal.LSN) bool {
-	return b.left > 0 && b.Row != nil && number(b.Row[batchColumn]) == batch
-}
+func (b *branch) batch() wal.LSN { return number(b.Row[batchColumn]) }
 
-func (b *branch) count(column, step int) {
-	for hash := range slices.Chunk(b.Row[column], hashSize) {
-		if b.willFree == nil {
-			b.willFree = map[wal.LSN]int{}
-		}
-		if n := b.willFree[number(hash)] + step; n >= 0 { // or it is past those that were listed
-			b.willFree[number(hash)] = n
-		}
-	}
-}
+func (b *branch) isDone() bool { return b.left == 0 || b.Row == nil }
 
-// waits reports whether its next change takes a value that another branch has yet to free.
-func (b *branch) waits(all []*branch) bool {
-	for hash := range slices.Chunk(b.Row[takesColumn], hashSize) {
-		if slices.ContainsFunc(all, func(other *branch) bool { return other != b && other.willFree[number(hash)] > 0 }) {
-			return true
+// findChange reads the rows that tell what is to come.
+func (b *branch) findChange() (err error) {
+	for ; err == nil && !b.isDone() && b.Row[lineColumn] == nil; err = b.Advance() {
+		b.held.add(claims(b.batch(), b.Row[freesColumn]))
+		for word := range slices.Chunk(b.Row[willFreeColumn], wordSize) {
+			b.freeing = append(b.freeing, number(word))
 		}
 	}
-	return false
+	return err
 }
 
-// merge adds a transaction's changes in the order of its batches, and its commit.
+// awaited returns another branch that has yet to free what its next change takes, or nil.
+func (b *branch) awaited(all []*branch) *branch {
+	for c := range claims(b.batch(), b.Row[takesColumn]) {
+		for _, other := range all {
+			if other != b && other.held.bars(c) {
+				return other
+			}
+		}
+	}
+	return nil
+}
+
+// mayBePassed reports whether a change of a later batch may go before the rest of the branch. It could depend on what a call has freed, or on a row that one has moved.
+func (b *branch) mayBePassed(by wal.LSN) bool {
+	i, _ := slices.BinarySearch(b.freeing, b.batch()+1)
+	return i == len(b.freeing) || b.freeing[i] > by
+}
+
+// merge adds a transaction's changes, and its commit.
 func merge(t *transaction, cursors map[int]*survey.Cursor, log *appender) error {
 	var branches []*branch
 	for _, p := range t.parts {
-		branches = append(branches, &branch{Cursor: cursors[p.Shard], left: p.Changes})
+		b := &branch{Cursor: cursors[p.Shard], left: p.Changes}
+		if err := b.findChange(); err != nil {
+			return err
+		}
+		branches = append(branches, b)
 	}
 	for {
-		if branches = slices.DeleteFunc(branches, func(b *branch) bool { return b.left == 0 || b.Row == nil }); len(branches) == 0 {
+		if branches = slices.DeleteFunc(branches, (*branch).isDone); len(branches) == 0 {
 			break
 		}
-		first := slices.MinFunc(branches, func(a, b *branch) int { return slices.Compare(a.Row[batchColumn], b.Row[batchColumn]) })
-		if err := mergeBatch(slices.Clone(branches), number(first.Row[batchColumn]), log); err != nil {
+		b := next(branches)
+		log.entries = entry.AppendChange(log.entries, b.Row[lineColumn])
+		for c := range claims(b.batch(), b.Row[freesColumn]) {
+			b.held.free(c)
+		}
+		b.left--
+		if err := cmp.Or(log.flush(chunkBytes), b.Advance()); err != nil {
+			return err
+		}
+		if err := b.findChange(); err != nil {
 			return err
 		}
 	}
@@ -74,26 +93,21 @@ func merge(t *transaction, cursors map[int]*survey.Cursor, log *appender) error 
 	return nil
 }
 
-// mergeBatch orders changes that ran side by side so that a subscriber, which checks its keys after each, can apply them.
-func mergeBatch(branches []*branch, batch wal.LSN, log *appender) error {
-	hasLeft := func(b *branch) bool { return !b.isIn(batch) }
-	branches = slices.DeleteFunc(branches, hasLeft)
-	for _, b := range branches {
-		b.willFree = nil
-		b.count(willFreeColumn, 1)
+// next goes by the order of the batches, as far as a subscriber, which checks its keys after each change, can apply that.
+// A statement that calls has changes in many batches, and its shards take turns, so what frees a value may be in a later one.
+func next(branches []*branch) *branch {
+	first := slices.MinFunc(branches, func(a, b *branch) int { return cmp.Compare(a.batch(), b.batch()) })
+	if i := slices.IndexFunc(branches, func(b *branch) bool { return b.batch() == first.batch() && b.awaited(branches) == nil }); i >= 0 {
+		return branches[i]
 	}
-	for len(branches) > 0 {
-		// If all wait, no order would do.
-		b := branches[max(0, slices.IndexFunc(branches, func(b *branch) bool { return !b.waits(branches) }))]
-		log.entries = entry.AppendChange(log.entries, b.Row[lineColumn])
-		b.count(freesColumn, -1)
-		b.left--
-		if err := cmp.Or(log.flush(chunkBytes), b.Advance()); err != nil {
-			return err
-		}
-		if hasLeft(b) {
-			branches = slices.DeleteFunc(branches, hasLeft)
+	giver := first
+	for range branches {
+		awaited := giver.awaited(branches)
+		if awaited != nil {
+			giver = awaited
+		} else if !slices.ContainsFunc(branches, func(b *branch) bool { return !b.mayBePassed(giver.batch()) }) {
+			return giver
 		}
 	}
-	return nil
+	return first // no order would do
 }

@@ -120,6 +120,10 @@ func (s *Stream) Run(ctx context.Context, send func([]byte) error, fail func(err
 		}
 		return layout, err
 	}
+	s.encoder.Gap = func(publication, gap string) error {
+		_, err := s.feed.store.read(ctx, "SELECT pg_sluice.pass_gap($1, $2, $3)", s.slot, publication, gap)
+		return err
+	}
 	var both sync.WaitGroup
 	for _, part := range []func() error{func() error { return s.pump(ctx, send) }, func() error { return s.watch(ctx) }} {
 		both.Go(func() {

@@ -3,6 +3,7 @@ package globalkey
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -40,6 +41,7 @@ type agenda struct {
 	*Checker
 	tasks              []*task
 	size, waves, turns int
+	removals           removals
 }
 
 func (e event) acts() bool { return e == deleted || e == updated }
@@ -102,13 +104,12 @@ func (a *agenda) admit(notes []note, busy bool) (kept []note, err error) {
 }
 
 // add makes tasks of a write's notes. Those of other tables come from the cascades within shards.
-func (a *agenda) add(notes []note, write catalog.Change, path []uint32) {
-	timed := !slices.ContainsFunc(notes, func(n note) bool { return n.shard != notes[0].shard })
+func (a *agenda) add(notes []note, o *origin) {
 	for _, wave := range inWaves(notes) {
 		a.waves++
 		for _, run := range byKey(wave) {
-			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: timed}
-			t.path = slices.Concat(path, a.Catalog.CascadeTo(write, t.cause()))
+			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: o.timed}
+			t.path = slices.Concat(o.path, a.Catalog.CascadeTo(o.write, t.cause()))
 			slices.SortStableFunc(t.notes, t.byRow)
 			a.tasks = append(a.tasks, t)
 		}
@@ -156,22 +157,35 @@ func (t *task) cause() catalog.Change {
 // byRow goes by the keys' values if the rows are on several shards. That is how they lie on one server if they were numbered as they came.
 func (t *task) byRow(a, b note) int {
 	width := len(t.crossing.Columns)
-	order := slices.CompareFunc(a.subject[:width], b.subject[:width], func(x, y *string) int {
-		if strings.Trim(*x+*y, "0123456789") == "" {
-			return cmp.Or(cmp.Compare(len(*x), len(*y)), cmp.Compare(*x, *y))
-		}
-		return cmp.Compare(*x, *y)
-	})
+	order := byValue(a.subject[:width], b.subject[:width])
 	if t.timed && order != 0 {
 		return cmp.Compare(a.turn, b.turn)
 	}
 	return order
 }
 
+func byValue(a, b subject) int {
+	return slices.CompareFunc(a, b, func(x, y *string) int {
+		if strings.Trim(*x+*y, "0123456789") == "" {
+			return cmp.Or(cmp.Compare(len(*x), len(*y)), cmp.Compare(*x, *y))
+		}
+		if strings.Trim(*x+*y, "-.0123456789") == "" {
+			m, _ := strconv.ParseFloat(*x, 64) // a date gives 0
+			n, _ := strconv.ParseFloat(*y, 64)
+			return cmp.Or(cmp.Compare(m, n), cmp.Compare(*x, *y))
+		}
+		return cmp.Compare(*x, *y)
+	})
+}
+
+func comparePaths(a, b []uint32) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b))
+}
+
 // compare orders note i of one task and the first of another as PostgreSQL's queue would.
 func (a *agenda) compare(t *task, i int, u *task) int {
 	x, y := t.crossing, u.crossing
-	order := cmp.Or(cmp.Compare(len(t.path), len(u.path)), slices.Compare(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
+	order := cmp.Or(comparePaths(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
 	if order == 0 && a.turns < maxTurns && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
 		order = t.byRow(t.notes[i], u.notes[0])
 	}
@@ -233,8 +247,8 @@ func (t *task) depth() int {
 	return t.crossing.Depth
 }
 
-// cut takes the subjects of a task that come before the next of another kind, and at least one.
-func (a *agenda) cut(t, next *task) []subject {
+// cut takes the notes of a task that come before the next of another kind, and at least one.
+func (a *agenda) cut(t, next *task) []note {
 	n := 1
 	for n < len(t.notes) && (next == nil || t.event == updated || a.compare(t, n, next) < 0) {
 		n++
@@ -248,20 +262,24 @@ func (a *agenda) cut(t, next *task) []subject {
 	} else {
 		a.tasks = slices.DeleteFunc(a.tasks, func(u *task) bool { return u == t })
 	}
-	return subjectsOf(taken)
+	return taken
 }
 
-func (a *agenda) checkAll(t *task, subjects []subject) error {
-	for some := range slices.Chunk(subjects, maxSubjects) {
-		if err := a.check(t.crossing, t.event, some); err != nil {
+func (a *agenda) checkAll(t *task, notes []note) error {
+	for some := range slices.Chunk(notes, maxSubjects) {
+		if err := a.checkRemovals(t, some); err != nil {
+			return err
+		}
+		some = slices.DeleteFunc(some, func(n note) bool { return n.child != nil })
+		if err := a.check(t.crossing, t.event, subjectsOf(some)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a *agenda) actOn(t *task, subjects []subject) error {
-	x, action, size := t.crossing, t.crossing.OnDelete, maxSubjects
+func (a *agenda) actOn(t *task, notes []note) error {
+	x, action, size, subjects := t.crossing, t.crossing.OnDelete, maxSubjects, subjectsOf(notes)
 	write := catalog.Change{Table: x.From.Table.OID, Kinds: catalog.Update}
 	if t.event == updated { // new values replace old ones all at once
 		action, size = x.OnUpdate, len(subjects)
@@ -273,13 +291,16 @@ func (a *agenda) actOn(t *task, subjects []subject) error {
 			return err
 		}
 	}
+	if t.event == deleted && a.removals.size > 0 {
+		a.removals.noteAction(x, subjects)
+	}
 	if shards := a.Written(); shards != nil {
 		if err := a.collect(shards, write, append(slices.Clip(t.path), x.OID)); err != nil {
 			return err
 		}
 	}
 	if action == "d" { // the default may be the very value that has gone
-		return a.checkAll(t, subjects)
+		return a.checkAll(t, notes)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@
 //     For a deferred constraint they do so when PostgreSQL would check it.
 //  2. When the statement has run, a Checker takes the notes. It deletes and inserts
 //     the entries (entries.go), if the rows could have changed one after another (handover.go).
-//     It runs the checks and actions of foreign keys (enforce.go) in PostgreSQL's order (agenda.go).
+//     It runs the checks and actions of foreign keys (enforce.go) in PostgreSQL's order (agenda.go, overtaken.go).
 //  3. A shard refuses to commit a transaction that still has a note.
 //
 // Entries also tell where a row is (lookup.go, upsert.go).
@@ -78,6 +78,8 @@ const (
 	refers
 	// A row has given up a value of a deferrable key, which is released only when that is checked.
 	doomed
+	// A cascade within a shard has deleted a child.
+	removed
 )
 
 type note struct {
@@ -94,6 +96,8 @@ type note struct {
 	// turn orders the rows of its shard, among the notes of global keys or among those of foreign keys.
 	shard int
 	turn  int64
+	// child is set for a check that must count a deleted one.
+	child *removal
 }
 
 func (n note) size() int {
@@ -134,6 +138,7 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 	a.sources = shards
 	var held, kept []note
 	var values handovers
+	o := a.removals.begin(write, path)
 	for len(sources) > 0 {
 		notes, left, err := a.take(sources)
 		if err != nil {
@@ -160,6 +165,9 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 		if err := a.keepEntries(entries); err != nil {
 			return err
 		}
+		if references, err = a.matchRemovals(references, o, len(a.tasks)+len(kept) > 0); err != nil {
+			return err
+		}
 		if references, err = a.admit(references, path != nil || kept != nil); err != nil {
 			return err
 		}
@@ -168,13 +176,16 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 	if v, stuck := values.Stuck(); stuck {
 		return a.violation(note{Value: Value{Key: v.key}, shown: v.shown}, "")
 	}
-	a.add(kept, write, path)
+	kept, o.checks = append(kept, o.checks...), nil
+	o.timed = !slices.ContainsFunc(kept, func(n note) bool { return n.shard != kept[0].shard })
+	a.add(kept, o)
+	a.matchWaiting()
 	return nil
 }
 
 // earliest returns the first event that any of the sources may yet give.
 func earliest(sources []source) event {
-	first := doomed
+	first := removed
 	for _, s := range sources {
 		first = min(first, s.next)
 	}

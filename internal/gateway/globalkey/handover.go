@@ -53,6 +53,7 @@ func (h *handovers) add(notes []note) error {
 			return e
 		case h.Take(n.hash(), turn(n), taken{n.Key, n.shown}):
 			h.size += takenSize + len(n.shown)
+			h.Published = h.Published || n.Key.Table.Published
 		}
 	}
 	return nil

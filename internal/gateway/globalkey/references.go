@@ -102,6 +102,9 @@ func WatchReference(x *catalog.Crossing) shardwire.Statement {
 		add(false, "insert", refers, "new")
 		add(false, "update", refers, "new")
 	}
+	if x.Overtaking != nil {
+		triggers = append(triggers, trigger{Name: "child_delete", Event: "delete", Condition: noteRemoval(x)})
+	}
 	if !x.Inherited {
 		add(true, "delete", eventFor(x.OnDelete, deleted), "old")
 		add(true, "update", eventFor(x.OnUpdate, updated), "old")
@@ -110,6 +113,22 @@ func WatchReference(x *catalog.Crossing) shardwire.Statement {
 		}
 	}
 	return catalog.Privileged("watch_reference", x.From.Table.QualifiedName(), x.Name, x.ID, asJSON(triggers))
+}
+
+var likeLiteral = strings.NewReplacer(`\`, `\\`, `%`, `\%`, `_`, `\_`, `"`, `""`)
+
+// noteRemoval returns the condition that notes a child which a cascade within its shard deletes. It knows those by PostgreSQL's queries.
+func noteRemoval(x *catalog.Crossing) string {
+	condition := "CASE WHEN pg_trigger_depth() = 0 OR NOT (" + isComplete(x.From, "old") + ") THEN false"
+	for i, columns := range x.Overtaking.Cascades {
+		var tests []string
+		for n, name := range columns {
+			tests = append(tests, fmt.Sprintf(`$%d%% OPERATOR(%%) "%s"%%`, n+1, likeLiteral.Replace(name)))
+		}
+		condition += fmt.Sprintf(" WHEN pg_sluice.is_cascade(%s, %d) THEN pg_sluice.note(%s, %d, NULL, NULL, NULL, '%d'::text || %s)",
+			sqltext.Literal(`%DELETE FROM %" WHERE `+strings.Join(tests, " AND ")), len(columns), sqltext.Literal(x.ID), removed, i, subjectOf(x.Overtaking.Row, "old"))
+	}
+	return condition + " END"
 }
 
 // UnwatchReference returns the statement that leaves a foreign key to PostgreSQL again.

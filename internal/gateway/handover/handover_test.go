@@ -39,6 +39,10 @@ func TestRowsAreStuckOnlyIfNoOrderServes(t *testing.T) {
 		for i, turn := range turns {
 			v.Take(targets[i], turn, targets[i])
 		}
+		if _, stuck := v.Stuck(); stuck == canMerge(slices.Collect(slices.Chunk(slices.Concat(shards...), 1))) {
+			t.Fatalf("stuck is %t for %v in any order", stuck, shards)
+		}
+		v.Published = true
 		if _, stuck := v.Stuck(); stuck == canMerge(shards) {
 			t.Fatalf("stuck is %t for %v", stuck, shards)
 		}
@@ -54,7 +58,9 @@ func TestTheLabelIsOfAValueInTheCycle(t *testing.T) {
 	v.Take(3, Turn{}, "bystander")
 	v.Take(2, a, "swapped")
 	v.Take(1, b, "swapped")
-	if label, _ := v.Stuck(); label != "swapped" {
-		t.Errorf("got %q", label)
+	for _, v.Published = range []bool{false, true} {
+		if label, _ := v.Stuck(); label != "swapped" {
+			t.Errorf("got %q", label)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type reach struct {
 	searches bool
 	// revisitsTemporary is as in traits.
 	revisitsTemporary bool
+	// besideRows are the absent tables of the code that distributed and reference tables run.
+	besideRows catalog.AbsentTables
 }
 
 // mayRead reports whether something with these effects and that footprint may read rows.
@@ -115,6 +117,9 @@ func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
 func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catalog.Write) {
 	u := a.catalog.AnalyzeUse(r, touch, kinds)
 	a.reach.Add(u.Effects)
+	if r.Spread() {
+		a.reach.besideRows += u.Absent
+	}
 	a.reach.footprint.Add(u.Footprint)
 	a.reach.setOff.Add(u.SetOff)
 	if u.Further && kinds != 0 {
@@ -128,6 +133,19 @@ func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catal
 	} else {
 		a.setsOnCopies = catalog.AddSettings(a.setsOnCopies, u.Sets)
 	}
+}
+
+// runsCodeFirst reports whether a write is a plain insert whose only locks across shards are on its rows' parents, and that has no AFTER trigger.
+func (a *analysis) runsCodeFirst(root *scope.Query) bool {
+	r, insert := root.Target.Relation, root.Write.GetInsertStmt()
+	if insert == nil || insert.OnConflictClause != nil || r.Partitioned || r.Kind == catalog.View || len(r.GlobalKeys) > 0 || r.Parent != 0 {
+		return false
+	}
+	const takesLocks = catalog.Writes | catalog.Locks | catalog.CallWrites
+	return !a.reach.AnyTable && !a.reach.CallsAnything && a.catalog.Tables(a.reach.setOff, takesLocks) == "" &&
+		a.catalog.Tables(a.reach.footprint, catalog.CallWrites) == "" &&
+		!slices.ContainsFunc(r.Triggers, func(t catalog.Trigger) bool { return !t.Before && t.On&catalog.Insert != 0 }) &&
+		!slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q != root && q.Target != nil })
 }
 
 // defaulted returns the test for the columns that a write may leave to their defaults.

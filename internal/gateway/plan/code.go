@@ -15,7 +15,8 @@ import (
 
 // callingBlock returns a DO block as a Query if it needs the gateway while or after it runs, and else nil.
 func (s source) callingBlock(code string, u catalog.Usage) *Query {
-	if u.DDL || u.Reach != catalog.Unknown && !u.Calls && !u.Defers {
+	changesKeys := !u.Dynamic && s.catalog.ChangesGlobalKeys(u.Footprint)
+	if u.DDL || u.Reach != catalog.Unknown && !u.Calls && !u.Defers && !changesKeys {
 		return nil
 	}
 	f, body := s.catalog.Block(code)
@@ -56,6 +57,17 @@ func (p *Plan) Calls() bool {
 		return s.Calls
 	case *Explain:
 		return s.Analyze && s.Plan.Calls()
+	}
+	return false
+}
+
+// IsProcedural reports whether a statement is CALL or DO.
+func (p *Plan) IsProcedural() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return s.Command == "CALL" || s.Command == "DO"
+	case *DDL:
+		return s.Tree.GetCallStmt() != nil || s.Tree.GetDoStmt() != nil
 	}
 	return false
 }

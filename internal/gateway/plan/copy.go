@@ -112,6 +112,9 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if a.setsConstraintsMidway() {
 		return nil, errConstraintsAcrossShards
 	}
+	if err := a.checkTemporaryInCode(); err != nil {
+		return nil, err
+	}
 	if a.sets != nil {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}

@@ -96,6 +96,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if t.refusal != nil {
 		return nil, t.refusal
 	}
+	if err := a.checkTemporaryInCode(); err != nil {
+		return nil, err
+	}
 	if tree.Any(node, func(n *pg.Node) bool { return n.GetCurrentOfExpr() != nil }) {
 		return nil, sqlerr.Unsupported("Name the row by its primary key.", "WHERE CURRENT OF is not supported")
 	}
@@ -137,10 +140,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
-	q.textUse = textUse(a.reach.Effects)
+	q.textUse, q.TakesCursor = textUse(a.reach.Effects), a.reach.TakesCursor
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {
 		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}
+		q.CodeFirst = a.runsCodeFirst(root)
 	}
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {

@@ -61,3 +61,11 @@ func (s source) checkTemporaryTypes(node *pg.Node) (err error) {
 	})
 	return err
 }
+
+// checkTemporaryInCode refuses a statement whose tables run code that would miss a temporary table on other shards than 0.
+func (a *analysis) checkTemporaryInCode() error {
+	if name := a.catalog.TemporaryAmong(a.reach.besideRows); name != "" && a.catalog.Shards > 1 {
+		return sqlerr.Unsupported("Pass the value in a setting, by SET LOCAL.", "code that runs on every shard cannot use the temporary table %s", name)
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package relocate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -15,9 +16,9 @@ import (
 
 // All rows have left before any arrives, so no shard's index sees that two have swapped their values.
 
-// ownKeys returns the unique keys that shards check themselves after each row, and that only compare columns.
+// ownKeys returns the unique keys that shards check themselves after each row, and whose values can be spelled.
 func ownKeys(r *catalog.Relation) []catalog.Unique {
-	return slices.DeleteFunc(slices.Clone(r.Unique), func(u catalog.Unique) bool { return !u.Exact || r.GlobalKey(u.Name) != nil })
+	return slices.DeleteFunc(slices.Clone(r.Unique), func(u catalog.Unique) bool { return !u.Exact && u.Entry == "" || r.GlobalKey(u.Name) != nil })
 }
 
 // uniqueSpelling returns SQL for a row r's values in those, as a word for each.
@@ -28,7 +29,8 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 		for _, name := range u.Columns {
 			columns = append(columns, "(r)."+sqltext.Quote(name))
 		}
-		words = append(words, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN encode(sha256(convert_to(concat(ROW(%[1]s)), 'UTF8')), 'hex') END", strings.Join(columns, ", ")))
+		entry := cmp.Or(u.Entry, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN concat(ROW(%[1]s)) END", strings.Join(columns, ", ")))
+		words = append(words, "encode(sha256(convert_to("+entry+", 'UTF8')), 'hex')")
 	}
 	if c.Follows {
 		return ""
@@ -53,7 +55,7 @@ func hashes(words []byte) (all []uint64) {
 // checkSwaps takes each shard's rows in their order.
 func (c Carrier) checkSwaps(rows []row) error {
 	for _, table := range tablesOf(rows) {
-		var values handover.Values[int]
+		values := handover.Values[int]{Published: table.Published}
 		each := func(list func(row) []uint64, do func(uint64, handover.Turn, int)) {
 			for i, r := range rows {
 				for key, hash := range list(r) {
@@ -68,6 +70,9 @@ func (c Carrier) checkSwaps(rows []row) error {
 		if key, stuck := values.Stuck(); stuck {
 			name := ownKeys(table)[key].Name
 			e := sqlerr.New("23505", `duplicate key value violates unique constraint "%s"`, name)
+			if ownKeys(table)[key].Excludes {
+				e = sqlerr.New("23P01", `conflicting key value violates exclusion constraint "%s"`, name)
+			}
 			e.SchemaName, e.TableName, e.ConstraintName = table.Schema, table.Name, name
 			return e
 		}

@@ -60,7 +60,7 @@ func (s *session) answerAhead(st *step) (bool, error) {
 		cause := context.Cause(s.env.Context)
 		return cause != nil, cause
 	}
-	err := s.admit(st.portal.statement)
+	err := s.admitPortal(st.portal)
 	if err == nil && len(a.result) > 0 {
 		err = s.stepResult(st, a.result)
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/binary"
@@ -88,22 +89,24 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 		}
 		return fatal{}
 	}
-	s.user = startup.User
-	confirmed := make(chan struct{})
-	go func() {
-		defer close(confirmed)
-		srv.confirmCatalog(context.Background()) // the password may just have changed
-	}()
+	if s.user = startup.User; startup.LikePgBouncer {
+		s.pooler = possiblePooler
+	}
+	confirmed := make(chan error, 1)
+	go func() { confirmed <- srv.confirmPasswords() }()
 	var role *catalog.Role
+	var unsure error
 	accepted, err := srv.config.Gate.Authenticate(conn, startup, func() string {
-		<-confirmed
+		if unsure = <-confirmed; unsure != nil {
+			return ""
+		}
 		if role = srv.config.Schema.Current().Role(s.user); role == nil || !role.ValidUntil.IsZero() && !time.Now().Before(role.ValidUntil) {
 			return ""
 		}
 		return role.Verifier
 	})
 	if err != nil {
-		return err
+		return cmp.Or(unsure, err)
 	}
 	s.userOID = role.OID
 	s.equip(conn)

@@ -1,8 +1,12 @@
 package session
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
@@ -99,6 +103,20 @@ func (s *session) startBound(writer *portal) error {
 		}
 	}
 	return nil
+}
+
+// admitPortal is admit, and refuses a statement that may hand one of the session's cursors to code. No backend has those.
+func (s *session) admitPortal(p *portal) error {
+	if q, ok := p.statement.plan.Statement.(*plan.Query); ok && q.TakesCursor && slices.ContainsFunc(s.portals, p.mentions) {
+		return sqlerr.Unsupported("Fetch its rows from the client, or open the cursor in the function.", "stored code cannot use a cursor that the client has opened")
+	}
+	return s.admit(p.statement)
+}
+
+// mentions reports whether another portal's name is among p's constants or parameters.
+func (p *portal) mentions(other *portal) bool {
+	value := append(binary.BigEndian.AppendUint32(nil, uint32(len(other.name))), other.name...)
+	return other != p && other.name != "" && (strings.Contains(p.text, "'"+other.name+"'") || bytes.Contains(p.bind, value))
 }
 
 // fetch runs FETCH or MOVE. simple says that it came in a Query message.

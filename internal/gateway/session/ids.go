@@ -34,6 +34,7 @@ type ids struct {
 	resent  bool
 	// renewed says that id has had an earlier spelling, which the client may have noted.
 	renewed bool
+	pooler  pooler
 }
 
 var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))
@@ -123,6 +124,14 @@ func (s *session) claimID(st *statement) error {
 	return s.checkID()
 }
 
+// recordWrite has a block's commit recorded, even if this write fails before it reaches a shard and is rolled back.
+func (s *session) recordWrite(p *plan.Plan) {
+	q, _ := p.Statement.(*plan.Query)
+	if _, copies := p.Statement.(*plan.CopyIn); s.inTxn && s.tx.block && (copies || q != nil && q.Modifies) {
+		s.txn.Record()
+	}
+}
+
 // checkID restarts a transaction that was taken for a reader, before a change of schema or search path showed that it writes.
 func (s *session) checkID() error {
 	if s.spent && s.runsUnlisted() {
@@ -172,11 +181,15 @@ func (s *session) renewID() {
 func (s *session) markRenewal() {
 	s.renewed = false
 	renewal, _ := s.id.Renewal()
-	t := s.server.config.Txns.NewTxn(nil, nil)
+	_ = s.server.commitMark(s.env.Context, renewal, time.Second)
+}
+
+// commitMark records an empty transaction, for lookups to find.
+func (srv *Server) commitMark(ctx context.Context, id txid.ID, patience time.Duration) error {
+	t := srv.config.Txns.NewTxn(nil, nil)
 	defer t.Close()
-	ctx := s.env.Context
 	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
-	t.Begin(txn.Options{ID: renewal, RetryTimeout: time.Second})
+	t.Begin(txn.Options{ID: id, RetryTimeout: patience})
 	t.Record()
-	_ = t.Commit()
+	return t.Commit()
 }

@@ -220,7 +220,7 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 			return 0, err
 		}
 	}
-	if s.env.Lone = !s.inBlock(); alone && !first.stopsWriting() { // which takes a shard several statements
+	if alone && !first.stopsWriting() { // which takes a shard several statements
 		s.join(txn.Autocommit)
 	} else {
 		s.join(s.level())
@@ -247,7 +247,7 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 			}
 			notifies = true
 		}
-		if err := s.admit(steps[i].portal.statement); err != nil {
+		if err := s.admitPortal(steps[i].portal); err != nil {
 			if i == 0 {
 				return 0, err
 			}

@@ -175,7 +175,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 		work.Bind = args.WithResultFormats(p.carried)
 	}
 	s.work.speakFor(p)
-	if err := cmp.Or(s.storeArrived(), s.admit(p.statement)); err != nil {
+	if err := cmp.Or(s.storeArrived(), s.admitPortal(p)); err != nil {
 		return err
 	}
 	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current

@@ -26,7 +26,7 @@ func (s *session) needsReadOnlyPoint(p *plan.Plan) bool {
 func modeMatters(p *plan.Plan) bool {
 	switch st := p.Statement.(type) {
 	case *plan.Query:
-		return st.Effect != shardwire.Reads && !storesNothing(st)
+		return st.Effect != shardwire.Reads && !storesNothing(st) && !onlyChecksKeys(st)
 	case *plan.Explain:
 		return st.Analyze && modeMatters(st.Plan)
 	case *plan.DDL:
@@ -39,6 +39,11 @@ func modeMatters(p *plan.Plan) bool {
 func storesNothing(q *plan.Query) bool {
 	a := &q.Access
 	return q.Command == "SELECT" && !q.WritesInWith && (!q.Modifies || a.Proof == shardwire.Shallow) && !q.Stores && !a.Draws() && a.Shares() && a.Locks == ""
+}
+
+// onlyChecksKeys reports whether all that a query stores is the notes and entries of earlier writes.
+func onlyChecksKeys(q *plan.Query) bool {
+	return q.Command == "SET CONSTRAINTS" && q.ChangesGlobalKeys && !q.Stores && !q.Access.Draws() && q.Access.Writes == ""
 }
 
 // checkReadOnly refuses writes where the shards would not.

@@ -49,7 +49,7 @@ const (
 	followEvery  = 2 * time.Second
 	// restAfter is how long a session is idle before it gives back its stack.
 	restAfter = 2 * time.Second
-	// confirmTimeout is how long a login or a Describe waits for the shards before it trusts the cached catalog.
+	// confirmTimeout is how long a Describe waits for the shards before it trusts the cached catalog.
 	confirmTimeout = 250 * time.Millisecond
 )
 
@@ -242,7 +242,7 @@ func (srv *Server) register(s *session) bool {
 		return false
 	}
 	for s.key.PID == 0 || srv.sessions[s.key.PID] != nil {
-		s.id = txid.ID{Key: txid.NewSeries(), Issued: srv.now()}
+		s.id = txid.ID{Key: txid.NewSeries().GreetingPooler(s.pooler != noPooler), Issued: srv.now()}
 		s.key.PID, s.born = s.id.PID(), s.id.Issued
 	}
 	srv.sessions[s.key.PID] = s

@@ -49,7 +49,7 @@ func (s *session) reportStatuses() {
 		}
 		s.reported = now
 	}
-	if s.reportedID != s.id {
+	if s.reportedID != s.id || s.pooler == knownPooler { // a pooler may have another client by now
 		w.held = s.appendIDStatus(w.held)
 	}
 }

@@ -23,6 +23,7 @@ func (s *session) admit(st *statement) error {
 	if err := cmp.Or(s.claimID(st), s.settings.Check(), s.checkReadOnly(st.plan), s.checkEncoding(st.plan), s.checkNames(st.plan)); err != nil {
 		return err
 	}
+	s.recordWrite(st.plan)
 	if err := s.lockAhead(); err != nil {
 		return err
 	}
@@ -196,7 +197,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	s.replay.ahead.note(result.Locks, s.txn.HasSnapshot())
 	if s.tx.private = before; err != nil {
 		s.adopt()
-		return err
+		return cmp.Or(s.env.Host.Notify(result.Messages), err)
 	}
 	if result.Postponed {
 		s.postpone(p.statement.sql, d)

@@ -47,6 +47,14 @@ func (s *session) askOwnBackend(st shardwire.Statement) ([]byte, error) {
 
 // dropTemporary comes before the commit of a transaction that has made temporary tables. No other session may find them on its backend.
 func (s *session) dropTemporary() error {
+	// A table with a pending check cannot be dropped. Other tables' checks must wait for the commit, which knows what they have to see.
+	if tables := s.env.Catalog.Temporary; len(tables) > 0 && tables[0].Deferrable != "" {
+		check := discardTemp
+		check.SQL, check.Options = "SET CONSTRAINTS "+tables[0].Deferrable+" IMMEDIATE", shardwire.Once
+		if _, err := s.askOwnBackend(check); err != nil {
+			return err
+		}
+	}
 	if _, err := s.askOwnBackend(discardTemp); err != nil {
 		return err
 	}

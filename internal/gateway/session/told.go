@@ -1,10 +1,12 @@
 package session
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -20,10 +22,14 @@ type clientText struct {
 	text string
 	// used says that code is known to ask for it.
 	used bool
+	// procedural says that its running statement is CALL or DO.
+	procedural bool
 }
 
 // speakFor makes p's text the one that shards are told.
-func (w *workspace) speakFor(p *portal) { w.told = clientText{text: p.text} }
+func (w *workspace) speakFor(p *portal) {
+	w.told = clientText{text: p.text, procedural: p.statement.plan.IsProcedural()}
+}
 
 // needsOwnText reports whether p cannot be sent along with the running statement.
 func (s *session) needsOwnText(p *portal) bool {
@@ -45,11 +51,19 @@ func (h host) Session() string {
 	if pid := h.locks.Backend(); pid != "" {
 		values["lock keeper"] = pid
 	}
-	if told := h.work.told; told.used || len(told.text) <= shortText {
+	if h.work.told.procedural && !h.inBlock() {
+		values["lone"] = "on"
+	}
+	aside := ""
+	if told := h.work.told; len(told.text) <= shortText {
 		values["query"] = told.text
+	} else if told.used { // see pg_sluice.put_text_aside
+		long := []byte(strings.ToValidUTF8(told.text, "\uFFFD"))
+		digest := sha256.Sum256(long)
+		values["query digest"], aside = hex.EncodeToString(digest[:]), "_"+hex.EncodeToString(long)+"_"
 	}
 	text, _ := json.Marshal(values) // strings always encode
-	return hex.EncodeToString(text)
+	return hex.EncodeToString(text) + aside
 }
 
 // showAll returns the rows of SHOW ALL. That statement itself would give the backend's values.

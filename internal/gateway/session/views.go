@@ -68,6 +68,9 @@ func (s *session) outcome(text string) (string, error) {
 	s.refused = nil // no driver asks this, so the application has heard of the refusal
 	ctx := s.env.Context
 	outcome, err := s.server.config.Shards.Outcome(ctx, id)
+	if err == nil {
+		err = s.refuseShared(id)
+	}
 	return string(outcome), why(ctx, err)
 }
 

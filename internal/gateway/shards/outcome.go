@@ -69,7 +69,7 @@ func UnknownOutcome(id txid.ID, why string) *sqlerr.Error {
 
 // Outcome looks a transaction up, and stops it from committing if it has not. It fails with 08007 after 30 s.
 func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(id, "a shard has not answered"))
+	ctx, cancel := withLookupLimit(ctx, id)
 	defer cancel()
 	// Looking is a read, while a fence is a durable write on every shard.
 	outcome, _, err := c.poll(ctx, id, false)
@@ -89,6 +89,18 @@ func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
 		return Expired, err
 	}
 	return Aborted, nil
+}
+
+// IsRecorded reports whether a mark about a transaction has committed, and does not stop it.
+func (c *Cluster) IsRecorded(ctx context.Context, mark, about txid.ID) (bool, error) {
+	ctx, cancel := withLookupLimit(ctx, about)
+	defer cancel()
+	outcome, _, err := c.poll(ctx, mark, false)
+	return outcome == Committed, err
+}
+
+func withLookupLimit(ctx context.Context, id txid.ID) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(id, "a shard has not answered"))
 }
 
 // poll asks every shard, and returns as soon as their findings prove an outcome, or all have answered.

@@ -73,6 +73,18 @@ func (c *Cluster) ReadAny(ctx context.Context, s shardwire.Statement) (shardwire
 	}
 }
 
+// AnotherServes reports whether a shard other than the first shows that it serves before ctx ends. Unlike a read, that waits for no commit.
+func (c *Cluster) AnotherServes(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	select {
+	case <-c.othersServing(ctx, c.Count()):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // othersServing gives shards other than the first, once they have shown that they serve. While nobody takes one, it calls no more.
 // Otherwise it calls twice as many each time, since all gateways do this at once if shard 0 is slow.
 func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {

@@ -85,7 +85,7 @@ func (l *Ledger) followLocks(s *Sight, f Findings, cleared bool) (h holders, lac
 			h.possible = timestamp.Timestamp{}
 		}
 		floor := h.last()
-		if p.code && (p.Locks != "" || p.Seizes != "" || p.Rekeys != "" || p.settles || f.Locks != nil && f.Locks.any() || p.hidden != nil && (f.Granted != nil || p.sheds())) {
+		if p.code && (p.Locks != "" || p.Seizes != "" || p.Rekeys != "" || p.settles || f.Locks != nil && f.Locks.any() || p.hidden != nil && (f.Granted != nil || f.Told != nil || p.sheds())) {
 			before = timestamp.Max(before, floor)
 		}
 		var could holders
@@ -119,6 +119,9 @@ func (l *Ledger) holdersFor(s *Sight, p *part, f Findings) holders {
 	if p.hidden != nil {
 		h.add(l.log.lastHolders(&Touch{}, f.Granted, s.At))
 	}
+	if p.hidden != nil && f.Told != nil {
+		h.add(l.toldHolders(f, s.At))
+	}
 	if p.sheds() {
 		h.add(l.shedHolders(p.hidden, s.At))
 	}
@@ -140,6 +143,17 @@ func (l *Ledger) shedHolders(a *shardwire.Access, from timestamp.Timestamp) hold
 	h := l.log.lastHolders(&Touch{Keys: allKeys, Locks: a.Sheds, Mode: shardwire.AccessExclusive}, nil, from)
 	if all := shardwire.AllTables; a.Waits.Has(shardwire.Undoes) {
 		h.add(l.log.lastHolders(&Touch{Keys: allKeys, Locks: all, Mode: shardwire.ForUpdate, Seizes: all}, nil, from))
+	}
+	return h
+}
+
+// toldHolders is lastHolders for the locks on tables that code has told of. A LOCK that has failed may have had any.
+func (l *Ledger) toldHolders(f Findings, from timestamp.Timestamp) (h holders) {
+	if f.Untold > 0 {
+		return l.log.lastHolders(&Touch{Keys: allKeys, Locks: shardwire.AllTables, Mode: shardwire.AccessExclusive}, nil, from)
+	}
+	for _, t := range f.Told.touches() {
+		h.add(l.log.lastHolders(&t, nil, from))
 	}
 	return h
 }

@@ -179,7 +179,9 @@ func (t *Tracker) replaceJournal(failure error) error {
 }
 
 // removeSaved drops what a rewind has left, or a copy has brought as it was being written.
-func (t *Tracker) removeSaved() error { return t.remove(JournalFile, notesFile, scrubNotesFile) }
+func (t *Tracker) removeSaved() error {
+	return t.remove(JournalFile, gapFile, notesFile, scrubNotesFile)
+}
 
 func (t *Tracker) remove(names ...string) error {
 	dir, err := t.data.Open(".")
@@ -201,28 +203,42 @@ func (t *Tracker) resume() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	from := marks.Noted
-	if from.LSN = min(from.LSN, t.control.Redo); err == nil && !t.log.History.Contains(from) {
-		err = errors.New("it is of another history")
-	}
-	if err == nil {
-		set.RollBack(from.LSN)
-		t.begin(set, from.LSN)
-		// Both lie on the way to the same history, or else one is dropped.
-		for _, horizon := range []wal.Position{marks.Horizon, marks.Noted} {
-			earlier := t.horizon
-			t.horizon = horizon
-			if t.checkHorizon(); earlier.LSN > t.horizon.LSN {
-				t.horizon = earlier
-			}
-		}
-		err = t.scan(t.control.Redo, t.control.Redo)
-	}
 	if err != nil {
-		slog.Warn("cannot go on from what was known of the written pages", "error", err)
-		t.set, t.scanner, t.horizon = nil, nil, wal.Position{}
+		return t.forget(err)
 	}
-	return err
+	return t.goOnFrom(set, marks)
+}
+
+// goOnFrom takes a set of bounds that was just loaded. It and forget need the lock.
+func (t *Tracker) goOnFrom(set *bounds.Set, marks bounds.Marks) error {
+	from := marks.Noted
+	if from.LSN = min(from.LSN, t.control.Redo); !t.log.History.Contains(from) {
+		return t.forget(errors.New("it is of another history"))
+	}
+	set.RollBack(from.LSN)
+	t.begin(set, from.LSN)
+	// Both lie on the way to the same history, or else one is dropped.
+	for _, horizon := range []wal.Position{marks.Horizon, marks.Noted} {
+		earlier := t.horizon
+		t.horizon = horizon
+		if t.checkHorizon(); earlier.LSN > t.horizon.LSN {
+			t.horizon = earlier
+		}
+	}
+	if err := t.scan(t.control.Redo, t.control.Redo); err != nil {
+		return t.forget(err)
+	}
+	return nil
+}
+
+// forget drops the set of bounds, and returns the reason.
+func (t *Tracker) forget(reason error) error {
+	slog.Warn("cannot go on from what was known of the written pages", "error", reason)
+	t.set, t.scanner, t.horizon = nil, nil, wal.Position{}
+	if startFails := IsHardship(reason) && !t.options.Copied; !startFails {
+		t.noteGap()
+	}
+	return reason
 }
 
 // hasLostBounds takes the outcome of load. A journal gets its name only once it is whole, so no crash leaves one that is not.

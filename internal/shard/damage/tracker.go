@@ -45,6 +45,7 @@ type Tracker struct {
 	// consistent says that no file is ahead of replay any more.
 	consistent atomic.Bool
 	busy       atomic.Bool
+	hasGap     atomic.Bool
 	// complete says that a checkup has found all files.
 	complete atomic.Bool
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
@@ -98,6 +99,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if options.Copied { // and so its control file does not say yet where replay begins
 		return t, t.removeSaved()
 	}
+	t.hasGap.Store(options.Dir.exists(gapFile))
 	if err := t.findHistory(); IsHardship(err) {
 		return nil, err
 	} else if err != nil {
@@ -236,6 +238,7 @@ func (t *Tracker) reachRedo() error {
 	}
 	if err != nil {
 		slog.Warn("forgetting which pages have been written, since the WAL has a gap", "error", err)
+		t.noteGap()
 	}
 	if err != nil || t.scanner == nil {
 		t.begin(bounds.New(t.options.Server, redo), redo)

@@ -73,7 +73,7 @@ func (m *Member) quorum(ok func(State) bool) []vote {
 
 func (m *Member) appoint() {
 	votes := m.quorum(func(s State) bool { return s.Reported })
-	if own := m.state(); votes == nil || m.chosen && !own.Reported && !own.Unable && m.now < m.tookAt+successorTime {
+	if votes == nil || m.awaitsChosen() {
 		return
 	}
 	best := votes[0]
@@ -83,13 +83,40 @@ func (m *Member) appoint() {
 		}
 	}
 	// More disks were lost than a shard can bear. Serving what is left would hide that.
-	if m.lost = best.Position.Timeline < m.lastServed; m.lost || m.awaitsFetch(votes, best) {
+	if m.lost = best.Position.Timeline < m.lastServed || m.lacksShared(votes, best); m.lost || m.awaitsFetch(votes, best) {
 		return
 	}
 	m.role, m.winner = Standby, best.ID
 	if best.ID == m.id {
 		m.accept()
 	}
+}
+
+// awaitsChosen reports whether the chosen successor has yet to report, and still may.
+func (m *Member) awaitsChosen() bool {
+	if m.chosen == (ID{}) || m.chosen.Incarnation != m.roster[m.chosen.Index] || m.now >= m.tookAt+successorTime {
+		return false
+	}
+	if m.chosen == m.id {
+		own := m.state()
+		return !own.Reported && !own.Unable
+	}
+	p := &m.peers[m.chosen.Index]
+	reachable, reported := p.staleAt > 0, m.current(p) && p.Reported
+	return reachable && !reported && !p.Unable
+}
+
+// lacksShared reports whether a damaged member has shared more than the best holds. Then a second disk
+// is bad, or the verdict is false. Two trusted members hold each acknowledged commit even so.
+func (m *Member) lacksShared(votes []vote, best vote) bool {
+	if len(votes) != 2 || votes[0].Trusted && votes[1].Trusted || m.lastServed == 0 {
+		return false
+	}
+	lacks := best.Position.Compare(m.state().Shared) < 0
+	for _, p := range m.others {
+		lacks = lacks || best.Position.Compare(p.Shared) < 0
+	}
+	return lacks
 }
 
 // better ranks by position. Only ties leave room for preferences.
@@ -103,13 +130,16 @@ func (m *Member) better(a, b vote) bool {
 	if a.Unread != b.Unread {
 		return b.Unread
 	}
+	if (a.ID == m.chosen) != (b.ID == m.chosen) {
+		return a.ID == m.chosen
+	}
 	return a.ID == m.id && !a.Position.Empty()
 }
 
 // accept makes this member the leader, once in a term, from the position that it reported.
 func (m *Member) accept() {
 	if m.role == Standby && m.fenced != nil && m.keepsItsReport() {
-		m.role, m.appointedAt, m.chosen = Leader, m.now, false
+		m.role, m.appointedAt, m.chosen = Leader, m.now, ID{}
 		m.unfitUntil = 0
 		if !m.fenced.Empty() {
 			m.floor.Trust(*m.fenced)

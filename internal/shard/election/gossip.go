@@ -36,7 +36,7 @@ func (msg Message) apply(m *Member) {
 }
 
 func (m *Member) hearLeader(from ID, msg Message) {
-	m.leader, m.chosen = from, false
+	m.leader, m.chosen = from, msg.Successor // one that is slow to stop can be deposed before it resigns
 	m.grant = grant{from, m.term, m.now + grantTime}
 	m.granted = msg.Asked
 	if msg.Hears {
@@ -63,8 +63,12 @@ func (m *Member) hearResignation(successor ID) {
 		return
 	}
 	m.loseLeader()
-	m.chosen = successor == m.id
-	if successor != (ID{}) && !m.chosen {
+	m.choose(successor)
+}
+
+// choose gives the successor a head start as the candidate, which saves a message.
+func (m *Member) choose(successor ID) {
+	if m.chosen = successor; successor != (ID{}) && successor != m.id {
 		m.campaignAt = max(m.campaignAt, m.now+freshTime)
 	}
 }
@@ -114,7 +118,9 @@ func (m *Member) state() State {
 	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
 		s.Reported, s.Position, s.Cleared = true, *m.fenced, m.cleared
 	}
-	s.Damaged = m.damaged && m.now >= m.grant.until
+	if s.Damaged = m.damaged && m.now >= m.grant.until; s.Damaged {
+		s.Shared = m.floor.Record().Shared
+	}
 	return s
 }
 

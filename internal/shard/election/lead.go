@@ -142,7 +142,5 @@ func (a Admitted) apply(m *Member) {
 func (m *Member) resign() {
 	m.role, m.serving, m.history = Resigned, false, nil
 	m.suspectAt = m.now
-	if m.successor != (ID{}) && m.successor != m.id {
-		m.campaignAt = max(m.campaignAt, m.now+freshTime)
-	}
+	m.choose(m.successor)
 }

@@ -23,7 +23,7 @@ const (
 	stallTime = 2 * Heartbeat
 	// hearingTime is how long after a grant has arrived a leader says that it hears.
 	hearingTime = Heartbeat + Heartbeat/2
-	// successorTime is how long a chosen successor waits for its own report, when it has enough of the others'.
+	// successorTime is how long a candidate waits for the chosen successor's report, when it has enough of the others'.
 	successorTime = 3 * time.Second
 	// A leader is isolated after loneTime without a lease. Another member is after lostTime without a leader that hears it.
 	loneTime = 3 * time.Second
@@ -59,8 +59,8 @@ type Member struct {
 	taking     bool // a TakeTerm is under way
 	// fruitless counts the terms since one was seen to serve.
 	fruitless int
-	// chosen means that the last leader named this member as its successor.
-	chosen     bool
+	// chosen is the member that the last leader named as its successor, or the zero ID.
+	chosen     ID
 	unfitUntil time.Duration
 
 	work

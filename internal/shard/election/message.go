@@ -54,6 +54,8 @@ type State struct {
 	Unable bool `json:",omitzero"`
 	// Damaged means that the member has no data to report, and has waited out the lease that it last granted.
 	Damaged bool `json:",omitzero"`
+	// Shared is how far a Damaged member knows that another's disk has reached.
+	Shared wal.Position `json:",omitzero"`
 	// Outdated means that the member's disk is known to lack some of what it has acknowledged.
 	Outdated bool `json:",omitzero"`
 	// Cleared means that the member gave up its data when both others held it, and has acknowledged nothing since.
@@ -70,7 +72,7 @@ type State struct {
 	Position wal.Position `json:",omitzero"`
 	// Winner is set by the member that took Term.
 	Winner ID `json:",omitzero"`
-	// Successor is the member that a Resigned one wants to lead next.
+	// Successor is the member that one which resigns wants to lead next.
 	Successor ID `json:",omitzero"`
 
 	// A leader tells whether it holds a lease and hears a standby, whether it serves, and answers the recipient's Join.

@@ -3,6 +3,8 @@ package election
 import (
 	"testing"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 func TestSuccessorWhoseDiskHangsIsPassedOver(t *testing.T) {
@@ -36,5 +38,36 @@ func TestHungMetaNodeDoesNotHoldUpAnElection(t *testing.T) {
 	}
 	if failOver(waitForHungMeta) == nil {
 		t.Errorf("it went unnoticed that %s", waitForHungMeta)
+	}
+}
+
+func TestASlowSwitchElectsTheChosenMember(t *testing.T) {
+	for name, delay := range map[string]func(w *world, old, successor *node){
+		"the primary stops slowly": func(w *world, old, _ *node) { old.diskHangsUntil = w.now + 2*time.Second },
+		"the successor wakes late": func(w *world, _, successor *node) { w.pause(successor, 1500*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			searchCalm(t, func(w *world) {
+				old := w.primary()
+				successor := w.current[(old.id.Index+1)%MaxMembers]
+				old.handle(Yield{successor.id.Index})
+				w.run(5 * time.Millisecond)
+				delay(w, old, successor)
+				reports := map[*node]wal.Position{}
+				for end := w.now + 5*time.Second; w.now < end && w.primary() == nil && w.failure == nil; w.run(time.Millisecond) {
+					for _, n := range w.nodes {
+						if n.task != nil && n.task.Kind == Lead {
+							reports[n] = n.task.Position
+						} else if n.member.fenced != nil {
+							reports[n] = *n.member.fenced
+						}
+					}
+				}
+				own, reported := reports[successor]
+				if winner := w.primary(); winner != successor && (!reported || reports[winner].Compare(own) <= 0) {
+					w.fail("the chosen member does not serve, and none was further ahead")
+				}
+			})
+		})
 	}
 }

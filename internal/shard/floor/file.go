@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -29,8 +30,9 @@ const (
 	slotsAt    = 8
 	slotSize   = 64
 	dirAt      = slotsAt + 2*slotSize
-	// A slot has five numbers, and then their seal.
-	sealAt = 5 * 8
+	// A slot has five numbers, a seal, and two more that earlier releases left zero.
+	sealAt   = 5 * 8
+	sharedAt = sealAt + 8
 )
 
 // The second number of a slot is one of these, or zero.
@@ -151,7 +153,8 @@ func (f *File) current() *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer
 func (f *File) slot(number uint64) []byte { return f.page[slotsAt+number%2*slotSize:][:slotSize] }
 
 func (f *File) seal(number uint64) uint64 {
-	return 1<<32 | uint64(crc32.Update(f.seed, crc32.IEEETable, f.slot(number)[:sealAt]))
+	sum := crc32.Update(f.seed, crc32.IEEETable, f.slot(number)[:sealAt])
+	return 1<<32 | uint64(crc32.Update(sum, crc32.IEEETable, bytes.TrimRight(f.slot(number)[sharedAt:], "\x00")))
 }
 
 func (f *File) load() (r Record) {
@@ -160,7 +163,11 @@ func (f *File) load() (r Record) {
 	if word(sealAt/8) != f.seal(number) {
 		return Record{}
 	}
-	return Record{Incarnation: word(0), Trusted: word(1) == trusted, Outdated: word(1) == outdated, At: wal.Position{System: word(2), Timeline: word(3), LSN: wal.LSN(word(4))}}
+	r = Record{Incarnation: word(0), Trusted: word(1) == trusted, Outdated: word(1) == outdated, At: wal.Position{System: word(2), Timeline: word(3), LSN: wal.LSN(word(4))}}
+	if timeline := word(sharedAt / 8); timeline > 0 {
+		r.Shared = wal.Position{System: r.At.System, Timeline: timeline, LSN: wal.LSN(word(sharedAt/8 + 1))}
+	}
+	return r
 }
 
 // Save takes one caller at a time.
@@ -173,7 +180,7 @@ func (f *File) Save(r Record) {
 	}
 	number := f.current().Load() + 1
 	slot := f.slot(number)
-	for i, word := range [...]uint64{r.Incarnation, standing, r.At.System, r.At.Timeline, uint64(r.At.LSN)} {
+	for i, word := range [...]uint64{r.Incarnation, standing, r.At.System, r.At.Timeline, uint64(r.At.LSN), 0, r.Shared.Timeline, uint64(r.Shared.LSN)} {
 		binary.LittleEndian.PutUint64(slot[8*i:], word)
 	}
 	binary.LittleEndian.PutUint64(slot[sealAt:], f.seal(number))

@@ -26,6 +26,8 @@ type Record struct {
 	// Outdated means that the disk was found below the floor, and the member has not caught up since.
 	Outdated bool
 	At       wal.Position
+	// Shared is the end of a record that another member's disk has held too. It stays true whatever becomes of this disk.
+	Shared wal.Position
 }
 
 // Floor belongs to one run of one member. The zero Floor is untrusted and saves nothing. It is safe for concurrent use.
@@ -46,6 +48,9 @@ func (f *Floor) Begin(incarnation uint64, found Record, save func(Record)) {
 		*r = Record{Incarnation: incarnation, Outdated: found.Outdated && isNext}
 		if f.inherited = found.Trusted && isNext; f.inherited {
 			r.Trusted, r.At = true, found.At
+		}
+		if isNext {
+			r.Shared = found.Shared
 		}
 		f.save = save
 	})
@@ -107,6 +112,17 @@ func (f *Floor) Distrust() {
 	f.change(func(r *Record) { r.Trusted = false })
 }
 
+// Share raises the Record's Shared.
+func (f *Floor) Share(at wal.Position) {
+	f.change(func(r *Record) { r.share(at) })
+}
+
+func (r *Record) share(at wal.Position) {
+	if at.Compare(r.Shared) > 0 {
+		r.Shared = at
+	}
+}
+
 func (r *Record) raise(to wal.Position) {
 	if to.Compare(r.At) > 0 {
 		r.At = to
@@ -127,7 +143,12 @@ func (f *Floor) Open(history wal.History) *Gate { return &Gate{floor: f, history
 func (g *Gate) Pass(flushed wal.LSN) (open bool) {
 	g.floor.change(func(r *Record) {
 		if open = !g.closed && !g.floor.ended; open && flushed > 0 {
-			r.raise(wal.Position{System: g.history.System, Timeline: g.history.TimelineAt(flushed - 1), LSN: flushed})
+			at := wal.Position{System: g.history.System, Timeline: g.history.TimelineAt(flushed - 1), LSN: flushed}
+			r.raise(at)
+			// A flush ends at a record's end or at a page's, which no replay need reach.
+			if wal.EndBefore(flushed)%wal.PageSize != 0 {
+				r.share(at)
+			}
 		}
 	})
 	return open

@@ -23,14 +23,18 @@ import (
 func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	runtime.LockOSThread() // for Pdeathsig
 	defer runtime.UnlockOSThread()
+	s.awaitOrphans()
 	var log bytes.Buffer
 	cmd := s.command(ctx, syscall.SIGKILL, "pg_basebackup", "--host="+inherited+runDir, "--port="+s.port, "--username=postgres",
 		"--pgdata=-", "--format=tar", "--wal-method=none", "--checkpoint=fast", "--no-manifest", "--no-password")
-	cmd.Stdout, cmd.Stderr = w, &log
+	cmd.Stdout, cmd.Stderr = &openTar{to: w}, &log
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %.1000s", err, bytes.TrimSpace(log.Bytes()))
 	}
-	return s.Vouch(ctx)
+	if err := s.Vouch(ctx); err != nil {
+		return err
+	}
+	return s.endWithBounds(w)
 }
 
 // Files returns the data directory, for reading.

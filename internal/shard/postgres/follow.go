@@ -35,6 +35,7 @@ func (s *Server) Follow(ctx context.Context, upstream Upstream, history wal.Hist
 		p.reserveWAL(ctx)
 	}
 	p.followed = true
+	s.markFollowing(p, history)
 	settings, err := s.startRelay(upstream, history)
 	if err != nil {
 		return err

@@ -117,3 +117,31 @@ func TestTornPageOfAnUnfinishedIndexIsNoDamage(t *testing.T) {
 		t.Errorf("in a finished index it found %v", err)
 	}
 }
+
+func TestCopyWaitsUntilTornFilesOfNoRelationAreCleared(t *testing.T) {
+	for name, take := range map[string]func(a *member) error{
+		"a base backup": func(a *member) error { return a.WriteBase(a.ctx, io.Discard) },
+		"a member's": func(a *member) error {
+			b := open(a.t, 1, options(a.t))
+			upstream, _ := b.admittedBy(a, 3)
+			return b.Copy(b.ctx, upstream)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := open(t, 0, options(t))
+			check(a.Init(a.ctx))
+			a.promote(2)
+			a.sql("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'in doubt'")
+			row := must(query(a.ctx, a.session(), "BEGIN; CREATE TABLE t AS SELECT generate_series(1, 5000); SELECT pg_relation_filepath('t')"))
+			orphan := dataDir + "/" + row[0]
+			a.checkpoint()
+			a = a.restartNode()
+			a.overwrite(orphan, 3, append(must(a.root.ReadFile(orphan))[3*pageSize:][:pageSize/2], zeroPage[pageSize/2:]...))
+			a.promote(3)
+			if err := errors.Join(take(a), a.Damage()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -15,32 +16,54 @@ import (
 // A crash leaves behind the files of transactions that never commit. Some indexes are built before they are logged, so
 // such a file may keep a torn page, which would fail every copy and base backup.
 
-// mendOrphans clears those pages. It takes a promoted process, and an inventory from before any client could use that.
+// mendOrphans begins to clear those pages. It takes a promoted process, and an inventory from before any client could use that.
 func (s *Server) mendOrphans(p *process, before damage.Inventory) {
 	if !p.hasChecksums {
 		return
 	}
-	ctx, buffer := p.lifetime(), make([]byte, mendBytes)
-	for prepared := ""; alarm.Sleep(ctx, 200*time.Millisecond); {
-		orphans, done, err := s.findOrphans(ctx, before, &prepared)
-		if lacksDatabase(err) {
-			return
+	ctx, prepared := p.lifetime(), ""
+	mend := func(asking context.Context) bool {
+		orphans, done, err := s.findOrphans(asking, before, &prepared)
+		s.clearOrphans(ctx, orphans)
+		return done || lacksDatabase(err)
+	}
+	first := sync.OnceValue(func() bool {
+		const patience = 20 * time.Second // whatever holds the query up may be waiting for a copy
+		asking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return mend(asking)
+	})
+	p.mendOnce.Store(&first)
+	go func() {
+		done := !alarm.Sleep(ctx, 200*time.Millisecond) || first()
+		for !done && alarm.Sleep(ctx, time.Second) {
+			done = mend(ctx)
 		}
-		if !done {
-			alarm.Sleep(ctx, time.Second)
-			continue
-		}
-		for name := range orphans {
-			if err := s.clearTorn(ctx, path.Join(dataDir, name), buffer); err != nil {
-				slog.Debug("cannot look at a file of no relation", "error", err) // most have just been dropped
-			}
-		}
-		return
+	}()
+}
+
+// awaitOrphans comes before a copy.
+func (s *Server) awaitOrphans() {
+	if p := s.running.Load(); p != nil && p.mendOnce.Load() != nil {
+		(*p.mendOnce.Load())()
 	}
 }
 
+func (s *Server) clearOrphans(ctx context.Context, orphans map[string]bool) {
+	buffer := make([]byte, mendBytes)
+	for name := range orphans {
+		if err := s.clearTorn(ctx, path.Join(dataDir, name), buffer); err != nil {
+			slog.Debug("cannot look at a file of no relation", "error", err) // most have just been dropped
+		}
+	}
+}
+
+// listPreparedMakers lists the prepared transactions, unless none holds a lock under which files are made. The weaker is a sequence's.
+const listPreparedMakers = `SELECT ARRAY(SELECT transaction FROM pg_prepared_xact() WHERE EXISTS (
+	SELECT FROM pg_locks WHERE pid IS NULL AND locktype = 'relation' AND mode IN ('AccessExclusiveLock', 'ShareRowExclusiveLock')))`
+
 // findOrphans returns the inventory's files that no relation has or will have. It is not done while a transaction
-// remains that was prepared at its first call, since that one's files are in no catalog yet.
+// remains that listPreparedMakers gave at its first call, since that one's files are in no catalog yet.
 func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepared *string) (orphans map[string]bool, done bool, err error) {
 	conn, err := s.connectTo(ctx, s.Database, "")
 	if err != nil {
@@ -48,7 +71,7 @@ func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepa
 	}
 	defer conn.Close(ctx)
 	if *prepared == "" {
-		if *prepared, err = firstValue(ctx, conn, "SELECT ARRAY(SELECT transaction FROM pg_prepared_xact())"); err != nil {
+		if *prepared, err = firstValue(ctx, conn, listPreparedMakers); err != nil {
 			return nil, false, err
 		}
 	}

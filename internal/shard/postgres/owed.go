@@ -31,9 +31,9 @@ type owed struct {
 // position in a page: the commit log has none, and nor has a row's hint that its transaction committed.
 const writtenMark = dataDir + "/sluice_flushed"
 
-// keepWrittenMark runs until ctx ends. The mark need not be durable, since the log is.
+// keepWrittenMark runs until ctx ends, and keeps the sharedMark too. The mark need not be durable, since the log is.
 func (s *soundness) keepWrittenMark(ctx context.Context, p *process) {
-	var marked wal.Position
+	var marked, shared wal.Position
 	for {
 		select {
 		case <-alarm.Pulse():
@@ -46,6 +46,9 @@ func (s *soundness) keepWrittenMark(ctx context.Context, p *process) {
 		}
 		if at := (wal.Position{System: p.system, Timeline: log.term, LSN: log.stream.Written()}); at != marked && s.saveSealed(p, writtenMark, at) == nil {
 			marked = at
+		}
+		if at := s.floor.Record().Shared; at != shared && s.saveSealed(p, sharedMark, at) == nil {
+			shared = at
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -141,8 +142,10 @@ func (s *Server) relay(ctx context.Context, member, local net.Conn, startup *pgp
 			<-answered
 			return request, nil
 		}
-		if _, isQuery := message.(*pgproto3.Query); isQuery {
-			answers.request.Store(&request)
+		if query, isQuery := message.(*pgproto3.Query); isQuery {
+			if answers.request.Store(&request); strings.HasPrefix(query.String, "BASE_BACKUP") {
+				s.awaitOrphans()
+			}
 		}
 		if message, err = s.answerVouch(ctx, hideSegments(message, application)); err != nil {
 			_ = local.Close()

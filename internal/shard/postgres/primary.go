@@ -58,7 +58,7 @@ func (s *Server) Promote(ctx context.Context, at wal.Position, term uint64) (wal
 	if err := s.forgetLed(); err != nil {
 		return history, err
 	}
-	go s.mendOrphans(p, *p.inventory.Load())
+	s.mendOrphans(p, *p.inventory.Load())
 	return history, s.openLog(history)
 }
 

@@ -77,6 +77,8 @@ type process struct {
 	checked, pagesChecked bool
 	// reading is nil until that has begun.
 	reading *reading
+	// mendOnce is nil unless it was promoted. It returns after the first attempt at the torn files of no relation.
+	mendOnce atomic.Pointer[func() bool]
 	// followed means that it has been given a primary.
 	followed bool
 	// keptFrom is where it has last moved the laggardSlot as a standby.

@@ -34,6 +34,9 @@ func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 		err = s.Explain(ctx, err)
 		s.Stop(0)
 	}
+	if NeedsCopy(err) {
+		s.floor.Share(s.sharedOnDisk())
+	}
 	return at, err
 }
 

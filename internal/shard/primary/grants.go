@@ -2,13 +2,16 @@ package primary
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"hash/fnv"
 	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -22,12 +25,16 @@ func advisoryLock(tag []byte, shared bool) commit.Advisory {
 	return commit.Advisory{Key: hash.Sum64(), Shared: shared}
 }
 
-// noteGrant reports whether a notice tells of an advisory lock, and adds that to the Result.
+// noteGrant reports whether a notice tells of a lock, and adds that to the Result.
 func (x *relay) noteGrant(notice pgwire.Message) bool {
 	if !bytes.Contains(notice, []byte("\x00C"+grantCode+"\x00")) {
 		return false
 	}
-	lock, forSession, ok := parseGrant(sqlerr.Decode(notice.Body()).Message)
+	message := sqlerr.Decode(notice.Body()).Message
+	if noteTableGrants(&x.Result.Findings, message) {
+		return true
+	}
+	lock, forSession, ok := parseGrant(message)
 	if ok {
 		x.Result.Granted.Add(lock)
 	}
@@ -35,6 +42,31 @@ func (x *relay) noteGrant(notice pgwire.Message) bool {
 		x.Result.ForSession.Add(lock)
 	}
 	return ok
+}
+
+// noteTableGrants reports whether a message is "locking", or one of sluice.tell_table_locks, such as "locked ShareLock:00004001".
+func noteTableGrants(f *commit.Findings, message string) bool {
+	list, ended := strings.CutPrefix(message, "locked ")
+	if !ended && message != "locking" {
+		return false
+	}
+	if f.Told == nil {
+		f.Told = new(commit.Locks)
+	}
+	if !ended {
+		f.Untold++
+		return true
+	}
+	f.Untold--
+	for lock := range strings.FieldsSeq(list) {
+		mode, digits, _ := strings.Cut(lock, ":")
+		claimed, err := hex.DecodeString(digits)
+		if err != nil || len(claimed)%4 != 0 {
+			claimed = nil
+		}
+		f.Told.Tables[cmp.Or(lockModes[mode], shardwire.AccessExclusive)].Add(claimedTables(claimed))
+	}
+	return true
 }
 
 // parseGrant reads a message such as "{7,8} f t".

@@ -44,6 +44,16 @@ func noteLock(result *core.Result, row pgwire.Message) {
 		locks.Dropped = true
 		return
 	}
+	tables := claimedTables(claimed)
+	locks.Tables[mode].Add(tables)
+	if emptied != nil {
+		locks.Emptied.Add(tables)
+	}
+	result.Drew = result.Drew || mode == shardwire.RowExclusive // nextval takes it too
+}
+
+// claimedTables reads a value of sluice.claimed_as.
+func claimedTables(claimed []byte) shardwire.Tables {
 	tables := shardwire.AllTables
 	if len(claimed) > 0 {
 		tables = shardwire.NoTables
@@ -51,11 +61,7 @@ func noteLock(result *core.Result, row pgwire.Message) {
 	for oid := range slices.Chunk(claimed, 4) {
 		tables.Add(shardwire.Table(binary.BigEndian.Uint32(oid)))
 	}
-	locks.Tables[mode].Add(tables)
-	if emptied != nil {
-		locks.Emptied.Add(tables)
-	}
-	result.Drew = result.Drew || mode == shardwire.RowExclusive // nextval takes it too
+	return tables
 }
 
 // fourValues returns the first four values of a DataRow. One that is null or missing is nil.

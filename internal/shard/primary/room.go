@@ -18,7 +18,7 @@ func (s *Service) StopWriters(pids []int) {
 	s.stopForRoom(pids, func(b *branch) bool {
 		all := b.Job.Statements
 		if b.noteFreeing(); b.frees {
-			return !freesRoom(all) && slices.ContainsFunc(all, addsData)
+			return slices.ContainsFunc(all, b.takesRoom)
 		}
 		return slices.ContainsFunc(all, func(s shardwire.Statement) bool { return s.Changes() })
 	})
@@ -63,15 +63,24 @@ func addsData(s shardwire.Statement) bool {
 		(s.Options&shardwire.CopiesIn != 0 || room.Adds(s.SQL) || s.Effect == shardwire.RunsCode && s.Access.Writes != "" && room.Calls(s.SQL))
 }
 
+// takesRoom also leaves out the steps that come with a deletion. A client's insert may share its Request too.
+func (b *branch) takesRoom(s shardwire.Statement) bool {
+	if !addsData(s) {
+		return false
+	}
+	mayBeStep := b.Job.ChangesSchema || room.Calls(s.SQL) && !room.Adds(s.SQL)
+	return !mayBeStep || !freesRoom(b.Job.Statements)
+}
+
 // refusal runs in a statement's place, so that its transaction fails as for any other error.
 var refusal = shardwire.Statement{SQL: "SELECT 'sluice: no room'::pg_catalog.text::pg_catalog.int4", Options: shardwire.Once}
 
 // lacksRoom reports whether a client's statement must not begin.
 func (p *pipeline) lacksRoom(s *shardwire.Statement) bool {
-	if p.t.room() != room.Spent || p.Request.Role == "" || freesRoom(p.Job.Statements) {
+	if p.t.room() != room.Spent || p.Request.Role == "" {
 		return false
 	}
-	return addsData(*s) && (!p.Job.ChangesSchema || !room.Calls(s.SQL)) // the steps of DDL are calls too
+	return p.takesRoom(*s) && (!p.Job.ChangesSchema || !room.Calls(s.SQL)) // the steps of DDL are calls too
 }
 
 // blameRoom gives PostgreSQL's code for a full disk to a statement that was refused or stopped to prevent one.

@@ -8,7 +8,15 @@ import (
 
 // Adds reports whether a statement's purpose is to store more.
 func Adds(sql string) bool {
-	return beginsWith(sql, "insert", "update", "merge", "create", "refresh") || beginsWith(sql, "with") && hasWord(sql, "insert", "merge")
+	if beginsWith(sql, "insert", "update", "merge", "create", "refresh") {
+		return true
+	}
+	if beginsWith(sql, "explain") && !hasWord(sql, "analyze", "analyse") {
+		return false
+	}
+	nests := beginsWith(sql, "with", "explain")
+	return nests && (hasWord(sql, "insert", "merge", "create", "into") || hasWord(sql, "update") && hasWord(sql, "set")) ||
+		hasWord(sql, "lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite")
 }
 
 // Calls reports whether a statement stores only what its functions do.
@@ -16,10 +24,10 @@ func Calls(sql string) bool { return beginsWith(sql, "select", "call", "do") }
 
 // Frees reports whether a statement gives room back.
 func Frees(sql string) bool {
-	if beginsWith(sql, "with") {
+	if beginsWith(sql, "with", "delete") {
 		return hasWord(sql, "delete") && !Adds(sql)
 	}
-	return beginsWith(sql, "delete", "truncate", "drop") || beginsWith(sql, "vacuum") && !hasWord(sql, "full")
+	return beginsWith(sql, "truncate", "drop") || beginsWith(sql, "vacuum") && !hasWord(sql, "full")
 }
 
 func beginsWith(sql string, words ...string) bool {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/movein/apply"
 )
 
@@ -54,11 +53,8 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	at, snapshot, done, err := f.leader.newSlot(ctx, fmt.Sprint(j.name, "_", j.old.PgConn().PID()), true)
+	at, snapshot, done, err := j.moment(ctx, f)
 	defer done()
-	if client.Code(err) == lockNotAvailable {
-		return fmt.Errorf("a comparison waits for the writing transactions of all databases on the old server, and one has stayed open for a minute: %w", err)
-	}
 	if err == nil {
 		err = f.applyUpTo(ctx, at)
 	}

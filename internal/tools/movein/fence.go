@@ -51,11 +51,15 @@ func (s side) setFence(up bool) string {
 	return "CREATE OR REPLACE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$"
 }
 
+// A catalog has no triggers, and no right binds a superuser. But each new large object enters this index, whose function checks the fence.
+const largeObjectsFence = `SET LOCAL allow_system_table_mods = on;
+	CREATE INDEX IF NOT EXISTS sluice_import_fence ON pg_catalog.pg_largeobject_metadata USING hash (oid sluice_import.fence)`
+
 // fence refuses writes and sequence values from now on, and waits for those under way. It holds one table at a time, and so cannot deadlock.
-// The old server also refuses DDL, and sessions that fire no ordinary triggers.
+// The old server also refuses DDL, large objects, and sessions that fire no ordinary triggers.
 func (s side) fence(ctx context.Context) error {
-	trigger := fmt.Sprintf("SET LOCAL lock_timeout = '%v'; ", fencePatience) +
-		"CREATE OR REPLACE TRIGGER sluice_import_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$I.%2$I EXECUTE FUNCTION sluice_import.fence()"
+	patient := fmt.Sprintf("SET LOCAL lock_timeout = '%v'; ", fencePatience)
+	trigger := patient + "CREATE OR REPLACE TRIGGER sluice_import_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$I.%2$I EXECUTE FUNCTION sluice_import.fence()"
 	if s.isOld {
 		trigger += "; ALTER TABLE ONLY %1$I.%2$I ENABLE ALWAYS TRIGGER sluice_import_fence"
 	}
@@ -63,17 +67,16 @@ func (s side) fence(ctx context.Context) error {
 	if err == nil {
 		err = s.run(ctx, append([]string{s.setFence(true)}, triggers...)...)
 	}
+	if err == nil && s.isOld {
+		err = s.run(ctx, patient+largeObjectsFence)
+	}
 	if err == nil { // an open migration has kept no trigger waiting, and could rename a sequence
 		err = s.awaitWriters(ctx, fencePatience)
-	}
-	if err == nil {
-		err = s.freeze(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	// A large object may have been made meanwhile.
-	return s.awaitWriters(ctx, fencePatience)
+	return s.freeze(ctx)
 }
 
 // isFenced is for the old server, which need not have an import.

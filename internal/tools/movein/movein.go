@@ -268,15 +268,15 @@ func (j *job) load(ctx context.Context) error {
 		}
 	}
 	s := &j.state
-	var script []byte
+	var script, tables []byte
 	var earlier bool
 	// The lock waits for a commit that a dead command has left under way.
-	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script::text, tables, to_regproc('sluice_import.frozen') IS NULL FROM sluice_import.state FOR UPDATE").
-		Scan(&s.Phase, &s.Done, &script, &s.Tables, &earlier)
+	err := j.cluster.QueryRow(ctx, "SELECT phase, done, script::text, tables::text, to_regproc('sluice_import.frozen') IS NULL FROM sluice_import.state FOR UPDATE").
+		Scan(&s.Phase, &s.Done, &script, &tables, &earlier)
 	switch {
 	case err != nil:
 	case !earlier:
-		err = json.Unmarshal(script, &s.Script)
+		err = errors.Join(json.Unmarshal(script, &s.Script), json.Unmarshal(tables, &s.Tables))
 	case j.Action != Finish && j.Action != Reopen:
 		err = errors.New("an earlier release began this import: go on with that release's program, or end it with --finish, after which the old server takes writes")
 	}
@@ -420,12 +420,13 @@ func (j *job) prepare(ctx context.Context) (err error) {
 		j.say("waiting, since %v", err)
 		err = j.old.awaitWriters(ctx, writersPatience)
 	}
-	var drops []string
+	var resets []string
 	if err == nil {
-		drops, err = j.old.texts(ctx, "SELECT 'DROP FUNCTION ' || note FROM sluice_import.schema_changes")
+		resets, err = j.old.texts(ctx, `SELECT 'DROP FUNCTION ' || note FROM sluice_import.schema_changes
+			UNION ALL SELECT format('COMMENT ON FUNCTION sluice_import.lasting_rights IS %L', sluice_import.lasting_rights())`)
 	}
 	if err == nil {
-		err = j.old.run(ctx, drops...)
+		err = j.old.run(ctx, resets...)
 	}
 	var obstacles []obstacle
 	if err == nil {

@@ -26,6 +26,23 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- See largeObjectsFence. With no operator, no query uses that index.
+CREATE FUNCTION sluice_import.fence_hash(oid) RETURNS integer LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM sluice_import.check_fence();
+  RETURN hashoid($1);
+END $$;
+CREATE OPERATOR CLASS sluice_import.fence FOR TYPE oid USING hash AS FUNCTION 1 sluice_import.fence_hash(oid);
+
+-- An event trigger is not told the objects of a GRANT. This sums up the rights on those that could be temporary, and are not.
+-- Its comment has the sum with which the import began.
+CREATE FUNCTION sluice_import.lasting_rights() RETURNS text LANGUAGE sql AS $$
+  SELECT sum(hashtextextended(concat_ws(' ', object, part, acl), 0))::text FROM (
+    SELECT oid, 0, relnamespace, relacl FROM pg_class UNION ALL SELECT oid, attnum, relnamespace, attacl FROM pg_attribute JOIN pg_class ON oid = attrelid
+    UNION ALL SELECT oid, 0, pronamespace, proacl FROM pg_proc UNION ALL SELECT oid, 0, typnamespace, typacl FROM pg_type
+  ) AS objects (object, part, schema, acl) JOIN pg_namespace ON oid = schema WHERE acl IS NOT NULL AND nspname !~ '^pg_temp_';
+$$;
+
 -- Each transaction has a note of its own, so that none waits for another. The settings keep event triggers quiet.
 CREATE FUNCTION sluice_import.add_note(what text) RETURNS void LANGUAGE plpgsql SET session_replication_role = replica SET application_name = 'sluice import' AS $$
 DECLARE
@@ -43,6 +60,9 @@ DECLARE
 BEGIN
   IF sluice_import.is_import() OR tg_tag = 'REINDEX' THEN
     RETURN;
+  ELSIF tg_tag IN ('GRANT', 'REVOKE') AND pg_my_temp_schema() <> 0 THEN
+    objects := ARRAY(SELECT object_identity FROM pg_event_trigger_ddl_commands() WHERE object_type <> ALL ('{TABLE, SEQUENCE, FUNCTION, PROCEDURE, ROUTINE, TYPE, DOMAIN}')
+      OR sluice_import.lasting_rights() IS DISTINCT FROM obj_description('sluice_import.lasting_rights'::regproc, 'pg_proc'));
   ELSIF tg_event = 'sql_drop' THEN
     objects := ARRAY(SELECT object_identity FROM pg_event_trigger_dropped_objects() WHERE original AND NOT is_temporary AND NOT EXISTS (
       SELECT WHERE object_type IN ('trigger', 'rule', 'policy') AND address_names[1] ~ '^pg_temp(_[0-9]+)?$'));

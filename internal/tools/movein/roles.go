@@ -64,30 +64,36 @@ func roleChanges(from, to []roleLine) (changes []roleLine) {
 	return changes
 }
 
-// carryRoles brings along what has changed in roles and settings, which no trigger sees. What the cluster refuses is an obstacle.
+// carryRoles brings along what has changed in roles and settings, which no trigger sees.
 func (j *job) carryRoles(ctx context.Context) error {
 	lines, _, err := j.readRoles(ctx)
 	changes := roleChanges(j.state.Script.Roles, lines)
 	if err != nil || len(changes) == 0 {
 		return err
 	}
+	j.state.Script.Roles = lines
+	return j.changeRoles(ctx, j.cluster, changes, j.save)
+}
+
+// changeRoles commits the changes together with what record writes. What the side refuses is an obstacle.
+func (j *job) changeRoles(ctx context.Context, s side, changes []roleLine, record func(context.Context) error) error {
 	var obstacles []obstacle
-	err = j.cluster.run(ctx, "BEGIN")
+	err := s.run(ctx, "BEGIN")
 	for i := 0; err == nil && i < len(changes); i++ {
-		if err = j.cluster.run(ctx, "SAVEPOINT s", changes[i].Make, "RELEASE s"); err != nil && !passes(err) {
+		if err = s.run(ctx, "SAVEPOINT s", changes[i].Make, "RELEASE s"); err != nil && !passes(err) {
 			statement, _, _ := strings.Cut(changes[i].Make, " PASSWORD ")
 			obstacles = append(obstacles, obstacle{changes[i].Subject, refusal(statement, err).Error()})
-			err = j.cluster.run(ctx, "ROLLBACK TO s", "RELEASE s")
+			err = s.run(ctx, "ROLLBACK TO s", "RELEASE s")
 		}
 	}
 	if err == nil {
 		err = j.refuse(obstacles)
 	}
-	if j.state.Script.Roles = lines; err == nil {
-		err = j.save(ctx)
+	if err == nil {
+		err = record(ctx)
 	}
 	if err == nil {
-		err = j.cluster.run(ctx, "COMMIT")
+		err = s.run(ctx, "COMMIT")
 	}
 	if err == nil {
 		j.say("brought along %d changes of roles or settings", len(changes)-len(obstacles))

@@ -147,13 +147,13 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 	var finished, total atomic.Int64
 	return inParallel(ctx, j.Jobs, way{j.old, j.cluster}, snapshot, pieces, func(ctx context.Context, w way, p piece) error {
 		t := &j.state.Tables[p.table]
-		query := fmt.Sprintf("SELECT %s FROM ONLY %s", t.Outputs(), t.Name)
+		query := fmt.Sprintf("SELECT %s FROM ONLY %s", t.List(), t.Name)
 		if p.pages > 0 {
 			query += fmt.Sprintf(" WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", p.page, p.page+p.pages)
 		}
-		rows, err := w.copy(ctx, query, t.CopyIn())
+		rows, err := w.copy(ctx, query, t)
 		for try := 1; try < copyTries && (client.Code(err) == sqlerr.CodeRestart || client.Code(err) == sqlerr.CodeOverloaded); try++ {
-			rows, err = w.copy(ctx, query, t.CopyIn())
+			rows, err = w.copy(ctx, query, t)
 		}
 		if err != nil {
 			return fmt.Errorf("copy %s: %w", t.Name, err)
@@ -164,14 +164,14 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 	})
 }
 
-// copy gives the rows of a query on the leader to a COPY on the follower.
-func (w way) copy(ctx context.Context, query, copyIn string) (rows int64, err error) {
+// copy gives the rows of a query on the leader to a table on the follower.
+func (w way) copy(ctx context.Context, query string, into *apply.Table) (rows int64, err error) {
 	reader, writer := io.Pipe()
 	go func() {
 		_, err := w.leader.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT")
 		writer.CloseWithError(err)
 	}()
-	tag, err := w.follower.PgConn().CopyFrom(ctx, gathering{reader}, copyIn)
+	tag, err := w.follower.PgConn().CopyFrom(ctx, gathering{into.Inputs(reader)}, into.CopyIn())
 	// Reading on keeps the snapshot's connection usable.
 	if _, failure := io.Copy(io.Discard, reader); failure != nil {
 		return 0, failure

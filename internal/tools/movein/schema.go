@@ -52,6 +52,8 @@ const reader = "sluice_import"
 type script struct {
 	Roles         []roleLine
 	Before, After []string
+	// ClusterRoles are those that the cluster had at the switch.
+	ClusterRoles []roleLine
 	// Accepted names the obstacles that the user has accepted.
 	Accepted []string
 	// Built has both sides' definitions of the objects that differed when they had just been made, as by the placement or the version.

@@ -16,7 +16,7 @@ import (
 // No trigger sees nextval. So a fence leaves each sequence at the end of a range that ends with its last value, and keeps
 // what undoes that in a comment, which no publication sends.
 
-// frozen is a sequence or, without a Name, a right that a fence has taken.
+// frozen is a sequence that a fence has stopped.
 type frozen struct {
 	Name, Undo string
 	Last       int64
@@ -41,14 +41,10 @@ func (f frozen) setValue() string {
 	return fmt.Sprintf("SELECT setval(%s, %d, %t)", sqltext.Literal(f.Name), f.Last, f.Called)
 }
 
-const (
-	sequencesSQL = `SELECT seqrelid::regclass::text, format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s RESTART %s CYCLE',
+const sequencesSQL = `SELECT seqrelid::regclass::text, format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s RESTART %s CYCLE',
 			seqrelid::regclass, seqmin, seqmax, seqstart, CASE WHEN NOT seqcycle THEN 'NO' END),
 		seqincrement > 0, (2::numeric ^ (8 * typlen - 1) - 1)::bigint
 		FROM pg_sequence JOIN pg_type t ON t.oid = seqtypid WHERE seqrelid IN (SELECT c.oid` + relationsSQL + ") ORDER BY seqrelid"
-	makersSQL = `SELECT oid::regprocedure::text FROM pg_proc
-		WHERE proname IN ('lo_creat', 'lo_create', 'lo_from_bytea') AND pronamespace = 'pg_catalog'::regnamespace AND has_function_privilege('public', oid, 'EXECUTE')`
-)
 
 type sequence struct {
 	Name, Undo string
@@ -68,11 +64,10 @@ func (q sequence) stopAt(last int64) string {
 	return fmt.Sprintf("ALTER SEQUENCE %s MINVALUE %d MAXVALUE %d START %[2]d RESTART; %[4]s", q.Name, low, low+1, frozen{Name: q.Name, Last: end, Called: true}.setValue())
 }
 
-// freeze stops the sequences and, on the old server, the making of large objects.
+// freeze stops the sequences.
 func (s side) freeze(ctx context.Context) error {
-	sequences, err1 := collect(ctx, s, pgx.RowToStructByPos[sequence], sequencesSQL)
-	makers, err2 := s.texts(ctx, makersSQL+" AND $1", s.isOld)
-	if err := errors.Join(err1, err2); err != nil {
+	sequences, err := collect(ctx, s, pgx.RowToStructByPos[sequence], sequencesSQL)
+	if err != nil {
 		return err
 	}
 	reads := []string{fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = '%v'", fencePatience)}
@@ -90,10 +85,6 @@ func (s side) freeze(ctx context.Context) error {
 			objects, stops = append(objects, f), append(stops, q.stopAt(f.Last))
 		}
 	}
-	for _, maker := range makers {
-		objects = append(objects, frozen{Undo: "GRANT EXECUTE ON FUNCTION " + maker + " TO PUBLIC"})
-		stops = append(stops, "REVOKE EXECUTE ON FUNCTION "+maker+" FROM PUBLIC")
-	}
 	if err == nil {
 		err = s.run(ctx, strings.Join(append(stops, keepFrozen(objects), "COMMIT"), ";"))
 	}
@@ -107,9 +98,7 @@ func (s side) freeze(ctx context.Context) error {
 func (s side) thaw(ctx context.Context) (statements []string, err error) {
 	objects, err := s.frozen(ctx)
 	for _, f := range objects {
-		if statements = append(statements, f.Undo); f.Name != "" {
-			statements = append(statements, f.setValue())
-		}
+		statements = append(statements, f.Undo, f.setValue())
 	}
 	if statements != nil {
 		statements = append(statements, keepFrozen(nil))
@@ -117,7 +106,7 @@ func (s side) thaw(ctx context.Context) (statements []string, err error) {
 	return statements, err
 }
 
-// copySequences gives the follower the values at which the leader's have stopped. The old server gets them when its fence is lifted.
+// copySequences gives the follower the values at which the leader's have stopped. The old server gets them, and their limits, when its fence is lifted.
 func copySequences(ctx context.Context, w way) error {
 	values, err1 := w.leader.frozen(ctx)
 	kept, err2 := w.follower.frozen(ctx)
@@ -126,14 +115,12 @@ func copySequences(ctx context.Context, w way) error {
 	}
 	var writes []string
 	for _, v := range values {
-		if v.Name == "" {
-			continue
-		} else if !w.follower.isOld {
+		if !w.follower.isOld {
 			writes = append(writes, v.setValue())
 		} else if i := slices.IndexFunc(kept, func(f frozen) bool { return f.Name == v.Name }); i >= 0 {
-			kept[i].Last, kept[i].Called = v.Last, v.Called
+			kept[i] = v
 			// This is undone, and shows that the value fits while the cluster can still go on.
-			writes = append(writes, kept[i].Undo, kept[i].setValue())
+			writes = append(writes, v.Undo, v.setValue())
 		}
 	}
 	if !w.follower.isOld {

@@ -102,9 +102,17 @@ const relationsSQL = ` FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespa
 // nameSQL is the Name of an apply.Table.
 const nameSQL = `format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""'))`
 
+// xmlSQL gives each apply.Path of a column.
+const xmlSQL = `WITH RECURSIVE parts (type, path) AS (
+		SELECT atttypid, '{}'::bigint[]
+		UNION ALL SELECT part, path || step FROM parts JOIN pg_type y ON y.oid = type, LATERAL (
+			SELECT typbasetype, '{}'::bigint[] WHERE typtype = 'd' UNION ALL SELECT typelem, '{0}' WHERE typtype = 'b' AND typelem <> 0
+			UNION ALL SELECT f.atttypid, ARRAY[row_number() OVER (ORDER BY f.attnum)] FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0 AND NOT f.attisdropped) AS p (part, step))
+	SELECT json_agg(path ORDER BY path) FROM parts WHERE type = 'xml'::regtype`
+
 const tablesSQL = `SELECT json_build_object('Name', ` + nameSQL + `, 'Keyed', key IS NOT NULL, 'Columns', (
 		SELECT json_agg(json_build_object('Name', attname, 'Type', format_type(atttypid, atttypmod), 'Key', coalesce(attnum = ANY (key), true),
-			'XML', (SELECT typoutput = 'xml_out'::regproc FROM pg_type y WHERE y.oid = atttypid)) ORDER BY attname)
+			'XML', (` + xmlSQL + `)) ORDER BY attname)
 		FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		'Generated', (SELECT json_agg(attname ORDER BY attname) FROM pg_attribute WHERE attrelid = t.oid AND NOT attisdropped AND attgenerated <> ''))::text
 	FROM (SELECT c.oid, nspname, relname, (SELECT indkey[:indnkeyatts - 1] FROM pg_index
@@ -138,7 +146,7 @@ func (s side) publish(ctx context.Context, name string, tables []apply.Table) er
 func (s side) newSlot(ctx context.Context, name string, temporary bool) (at follow.LSN, snapshot string, done func(), err error) {
 	config := s.config.Config.Copy()
 	if temporary && s.isOld { // it waits for the writers of all databases
-		config.RuntimeParams["lock_timeout"] = "1min"
+		config.RuntimeParams["lock_timeout"] = fencePatience.String()
 	}
 	conn, err := follow.Connect(ctx, config)
 	if err != nil {

@@ -97,6 +97,12 @@ func (j *job) switchOver(ctx context.Context) error {
 	var at follow.LSN
 	stopped, err := j.handOver(ctx, way{j.old, j.cluster})
 	if err == nil {
+		j.state.Script.ClusterRoles, err = j.readClusterRoles(ctx)
+	}
+	if err == nil {
+		err = j.save(ctx)
+	}
+	if err == nil {
 		err = j.cluster.QueryRow(ctx, "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'pgoutput')", j.name).Scan(&at)
 	}
 	if err == nil {
@@ -115,6 +121,9 @@ func (j *job) switchOver(ctx context.Context) error {
 
 func (j *job) switchBack(ctx context.Context) error {
 	stopped, err := j.handOver(ctx, way{j.cluster, j.old})
+	if err == nil {
+		err = j.carryRolesBack(ctx)
+	}
 	if err != nil {
 		return errors.Join(err, letWrite(ctx, j.cluster))
 	}

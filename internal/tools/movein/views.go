@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/tools/movein/apply"
 )
 
 // view is a materialized one. Its rows are in no stream, and need not be those that its query gives now.
@@ -88,7 +89,7 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	err = w.follower.run(ctx, fmt.Sprintf("CREATE TABLE %s (LIKE %s); CREATE VIEW %s AS TABLE %[1]s; GRANT USAGE ON SCHEMA sluice_import TO %[4]s; GRANT SELECT ON %[3]s TO %[4]s",
 		staged, v.Name, rows, v.Owner))
 	if err == nil {
-		_, err = w.copy(ctx, "TABLE "+v.Name, "COPY "+staged+" FROM STDIN")
+		_, err = w.copy(ctx, "TABLE "+v.Name, &apply.Table{Name: staged})
 	}
 	if err == nil {
 		err = w.follower.run(ctx, refresh)

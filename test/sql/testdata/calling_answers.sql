@@ -69,10 +69,10 @@ DELETE FROM log RETURNING *
 
 -- PostgreSQL runs a query's functions only as its rows are fetched.
 CREATE FUNCTION log_size() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM log'
-refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t ORDER BY k LOOP EXIT; END LOOP; END $$
-refused: DO $$ DECLARE x int; BEGIN FOR x IN EXECUTE 'SELECT logged(k) FROM t' LOOP RETURN; END LOOP; END $$
-refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t LOOP UPDATE plain SET n = n + log_size(); END LOOP; END $$
-refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT log_size() FROM t LOOP PERFORM logged(x); END LOOP; END $$
+lone: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t ORDER BY k LOOP EXIT; END LOOP; END $$
+lone: DO $$ DECLARE x int; BEGIN FOR x IN EXECUTE 'SELECT logged(k) FROM t ORDER BY k' LOOP RETURN; END LOOP; END $$
+lone: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(k) FROM t LOOP UPDATE plain SET n = n + log_size(); END LOOP; END $$
+lone: DO $$ DECLARE x int; BEGIN FOR x IN SELECT log_size() FROM t LOOP PERFORM logged(x); END LOOP; END $$
 DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(k) FROM t'; CLOSE c; END $$
 DO $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE 'SELECT logged(1)'; CLOSE c; END $$
 DO $$ DECLARE x int; s int := 0; BEGIN FOR x IN SELECT logged(k) FROM t WHERE k < 4 LOOP s := s + x; UPDATE plain SET n = x * 0; END LOOP; END $$

@@ -61,12 +61,14 @@ DO $$ DECLARE x int; BEGIN SELECT n INTO x FROM log WHERE k = 7 AND attempt(n); 
 DO $$ DECLARE x int; BEGIN SELECT id INTO x FROM jobs WHERE attempt(id * 0 + 2); END $$
 TABLE tried
 
--- Outside a transaction block PostgreSQL fetches no rows ahead in a DO block, and never for a declared cursor. A shard would.
+-- Outside a transaction block PostgreSQL fetches no rows ahead in a DO block, and never for a declared cursor.
 BEGIN
 DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs ORDER BY id LOOP EXIT; END LOOP; END $$
 SELECT count(*) FROM log
 COMMIT
-refused: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs LOOP EXIT; END LOOP; END $$
+lone: DO $$ DECLARE x int; BEGIN FOR x IN SELECT logged(id) FROM jobs LOOP EXIT; END LOOP; END $$
+SELECT count(*) FROM log
 CREATE FUNCTION declared() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN FOR r IN c LOOP EXIT; END LOOP; END $$
-refused: SELECT declared()
+SELECT declared()
+SELECT count(*) FROM log
 DROP SCHEMA calling_fetches CASCADE

@@ -44,12 +44,12 @@ DELETE FROM users WHERE id = 4
 RESET ROLE
 SELECT * FROM trail ORDER BY 1, 2
 
--- A guard can ask for rights without naming a role or using a table.
+-- A guard can ask for rights without naming a role or using a table. It stops the deleter before PostgreSQL 18.
 GRANT ALL ON posts TO deleter
 CREATE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NOT has_table_privilege('replies', 'SELECT') THEN RAISE insufficient_privilege; END IF; RETURN old; END $$
 CREATE TRIGGER guard AFTER DELETE ON posts FOR EACH ROW EXECUTE FUNCTION guard()
 SET ROLE deleter
-error: DELETE FROM users WHERE id = 5
+undone: DELETE FROM users WHERE id = 5
 RESET ROLE
 DELETE FROM users WHERE id = 5
 

@@ -17,6 +17,14 @@ UPDATE queue SET place = place - 1, badge = badge - 2
 UPDATE queue SET id = id - 1
 WITH gone AS (DELETE FROM queue RETURNING *) INSERT INTO queue SELECT id + 100, 11 - place, badge FROM (SELECT * FROM gone ORDER BY id) sorted
 TABLE queue
+-- They still can when a move has changed their order.
+CREATE TABLE lines (id int PRIMARY KEY, place int UNIQUE)
+sluice: SELECT create_distributed_table('lines', 'id')
+INSERT INTO lines SELECT g, g FROM generate_series(1, 300) g
+UPDATE lines SET id = id - 1
+UPDATE lines SET id = id - 1
+UPDATE lines SET id = id - 1
+TABLE lines
 CREATE TABLE ranks (id int, place int UNIQUE DEFERRABLE)
 sluice: SELECT create_distributed_table('ranks', 'id')
 INSERT INTO ranks SELECT g, g FROM generate_series(1, 8) g

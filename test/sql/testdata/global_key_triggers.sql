@@ -25,3 +25,15 @@ INSERT INTO vans SELECT g, 13 - g FROM generate_series(1, 12) g ON CONFLICT (pla
 TABLE vans
 TABLE depots
 TABLE visits
+-- Such a trigger has a second body for that, whatever its first is like.
+CREATE TABLE bills (code int PRIMARY KEY, depot int, n int, day date)
+sluice: SELECT create_distributed_table('bills', 'depot')
+CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$ #variable_conflict use_column
+  <<top>> DECLARE n int := 0; r record; written text := '2020-01-01'; BEGIN
+  FOR r IN SELECT * FROM bills WHERE depot = NEW.depot LOOP top.n := top.n + 1; END LOOP;
+  NEW.n := top.n + 1; NEW.day := written; RETURN NEW; EXCEPTION WHEN division_by_zero THEN RETURN NULL; END top; $$
+CREATE TRIGGER number BEFORE INSERT ON bills FOR EACH ROW EXECUTE FUNCTION number()
+INSERT INTO bills SELECT g, nullif(g % 5, 0) FROM generate_series(1, 20) g
+INSERT INTO bills SELECT g, g % 3 FROM generate_series(25, 15, -1) g ON CONFLICT (code) DO UPDATE SET n = -excluded.n
+INSERT INTO bills VALUES (30, 1), (2, 1), (31, 1), (3, 1), (32, 1), (4, 1) ON CONFLICT (code) DO UPDATE SET n = -excluded.n
+TABLE bills

@@ -1,4 +1,4 @@
--- Drops the views and functions that the scripts no longer define. One that is locked, or that a user's object needs, waits for the next upgrade.
+-- Drops retired relations, and the functions that the scripts no longer define. One that is locked, or that a user's object needs, waits for the next upgrade.
 SET LOCAL lock_timeout = '1ms';
 DO $$
 DECLARE
@@ -15,8 +15,8 @@ BEGIN
     LOOP
       BEGIN
         DELETE FROM pg_depend WHERE (classid, objid) = (o.classid, o.objid) AND deptype = 'e';
-        -- From PostgreSQL 17 on, a view's row type and the array of that are members too.
-        DELETE FROM pg_depend USING pg_type t WHERE o.type = 'view' AND typrelid = o.objid
+        -- From PostgreSQL 17 on, a relation's row type and the array of that are members too.
+        DELETE FROM pg_depend USING pg_type t WHERE o.type IN ('view', 'table') AND typrelid = o.objid
           AND classid = 'pg_type'::regclass AND objid IN (t.oid, typarray) AND deptype = 'e';
         EXECUTE format('DROP %s %s', o.type, o.identity);
         dropped := true;

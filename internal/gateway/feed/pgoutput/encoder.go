@@ -4,6 +4,7 @@ package pgoutput
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/gateway/feed/entry"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -28,6 +29,8 @@ type Encoder struct {
 	From wal.LSN
 	// Layout returns the one with an id.
 	Layout func(id string) (*Layout, error)
+	// Gap says whether to go on past one that a publication has had; see 5_feed_gaps.sql.
+	Gap func(publication, gap string) error
 	// Emit takes each message, which is valid only during the call, with the position to be given for it.
 	Emit func(at wal.LSN, message []byte)
 
@@ -59,6 +62,11 @@ func (e *Encoder) Take(at wal.LSN, next entry.Entry) error {
 		return nil
 	case next.Commits():
 		e.commit()
+		return nil
+	case next[0] == 'G':
+		if gap, publication, _ := strings.Cut(string(next[1:]), " "); slices.Contains(e.Publications, publication) {
+			return e.Gap(publication, gap)
+		}
 		return nil
 	}
 	c, err := ParseChange(next)

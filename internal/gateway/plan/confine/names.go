@@ -21,7 +21,38 @@ func (Prover) Site(c *catalog.Catalog, f *catalog.Function, row *catalog.Relatio
 func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code) routine.Resolver {
 	return func(statement *pg.Node) func(*pg.Node) routine.Meaning {
 		p := newProof(c, f, nil)
-		path := p.schemas(site.Steps[0])
+		schemas := p.schemas(site.Steps[0])
+		var others []func(position int32) routine.Meaning
+		for _, schema := range schemas[1:] {
+			clone := tree.Clone(statement)
+			names := routine.NamesByPosition(clone)
+			if meaning := p.namesOn(append(catalog.Path{schema}, schemas...))(clone); meaning != nil {
+				others = append(others, func(position int32) routine.Meaning { return meaning(names[position]) })
+			}
+		}
+		first := p.namesOn(schemas)(statement)
+		if first == nil {
+			return nil
+		}
+		return func(name *pg.Node) routine.Meaning {
+			meaning, ref := first(name), name.GetColumnRef()
+			for _, other := range others {
+				if len(ref.GetFields()) == 1 && (other(ref.Location) == routine.Column) != (meaning == routine.Column) {
+					return routine.ByPath
+				}
+			}
+			return meaning
+		}
+	}
+}
+
+// NamesOn tells the columns in a statement under one search path.
+func NamesOn(c *catalog.Catalog, path catalog.Path) routine.Resolver {
+	return (&proof{catalog: c}).namesOn(path)
+}
+
+func (p *proof) namesOn(path catalog.Path) routine.Resolver {
+	return func(statement *pg.Node) func(*pg.Node) routine.Meaning {
 		bound := p.bindNode(statement, path)
 		if bound == nil {
 			return nil

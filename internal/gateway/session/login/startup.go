@@ -21,6 +21,9 @@ const (
 	codeCancel = 80877102
 	codeTLS    = 80877103
 	codeGSS    = 80877104
+
+	// maxName is where PostgreSQL cuts the name of a role.
+	maxName = 63
 )
 
 // Key is what a client needs to cancel a session's statement.
@@ -36,6 +39,8 @@ type Startup struct {
 	User, Database string
 	// Replication asks for logical replication's commands.
 	Replication bool
+	// LikePgBouncer says that the parameters came in its order. Some drivers have that too.
+	LikePgBouncer bool
 	// Settings are in the order in which they apply.
 	Settings []Setting
 
@@ -108,11 +113,12 @@ func decodeStartup(body []byte) (s Startup, extensions []string, err error) {
 	if n < 0 || n%2 != 0 || fields[n] != "" || fields[n+1] != "" {
 		return s, nil, sqlerr.New(sqlerr.CodeProtocol, "invalid startup packet layout: expected terminator as last byte")
 	}
+	s.LikePgBouncer = n >= 4 && fields[0] == "database" && fields[n-2] == "user"
 	var options []Setting
 	for i := 0; i < n && err == nil; i += 2 {
 		switch name, value := fields[i], strings.Clone(fields[i+1]); {
 		case name == "user":
-			s.User = value
+			s.User = value[:min(len(value), maxName)]
 		case name == "database":
 			s.Database = value
 		case name == "options":

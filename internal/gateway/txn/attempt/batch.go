@@ -70,6 +70,8 @@ type Batch struct {
 	ChecksKeys bool
 	// Belated marks the work on keys across shards that follows a statement's code.
 	Belated bool
+	// CodeFirst says that this code need not have seen the holders of those keys.
+	CodeFirst bool
 	// Pauses says that the results may stay open while other batches run, as a cursor's do.
 	Pauses bool
 	// LocksTables says that the statements are LOCK TABLE, for which PostgreSQL takes no snapshot.

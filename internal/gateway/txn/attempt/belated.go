@@ -52,7 +52,7 @@ func (a *Attempt) markBelated(r *Run) {
 		return
 	}
 	for _, c := range r.wave.calls {
-		if c.changes && !a.code.at.IsZero() {
+		if c.changes && !a.code.at.IsZero() && !r.CodeFirst {
 			c.request.View.CodeSaw, r.wave.code = a.code.at, new(a.code)
 		}
 	}

@@ -80,7 +80,7 @@ func (w *watch) run() error {
 				return err
 			}
 		case w.primaryAt > 0 && at > w.primaryAt:
-			victim, ok := w.lastPrimary()
+			victim, ok := w.findPrimary(w.env.Layout.Shards - 1)
 			if !ok { // a busy one may not have answered in time
 				continue
 			}
@@ -104,20 +104,19 @@ func (w *watch) run() error {
 	return nil
 }
 
-// lastPrimary asks only the last shard's members, on links that stay open. The whole cluster's status waits
+// findPrimary asks only one shard's members, on links that stay open. The whole cluster's status waits
 // for its slowest node, which under overload made kills seconds late, and failovers seem seconds longer.
-func (w *watch) lastPrimary() (health.Node, bool) {
-	last := w.env.Layout.Shards - 1
+func (w *watch) findPrimary(shard int) (health.Node, bool) {
 	var probes sync.WaitGroup
 	for i := range w.report.Nodes {
-		if n := &w.report.Nodes[i]; n.Member != nil && n.Shard == last {
+		if n := &w.report.Nodes[i]; n.Member != nil && n.Shard == shard {
 			if n.Primary = false; n.Name != w.victim {
 				probes.Go(func() { n.Probe(w.ctx, w.dialer) })
 			}
 		}
 	}
 	probes.Wait()
-	return w.report.Primary(last)
+	return w.report.Primary(shard)
 }
 
 func (w *watch) kill(node string) error {
@@ -127,7 +126,7 @@ func (w *watch) kill(node string) error {
 
 func (w *watch) followFailover() {
 	if w.served.IsZero() {
-		if next, ok := w.lastPrimary(); ok {
+		if next, ok := w.findPrimary(w.env.Layout.Shards - 1); ok {
 			w.env.Note("%s serves as primary", next.Name)
 			w.served = time.Now()
 			w.env.Observe("failover_ms", w.served.Sub(w.killed).Seconds()*1000)
@@ -141,7 +140,10 @@ func (w *watch) followFailover() {
 func (w *watch) countPrepared() {
 	var all float64
 	for shard := range w.env.Layout.Shards {
-		node, _ := w.report.Primary(shard)
+		node, known := w.report.Primary(shard)
+		if !known && w.killed.IsZero() { // it was too busy to answer
+			node, _ = w.findPrimary(shard)
+		}
 		asked := time.Now()
 		gauges, err := scrape(w.ctx, node.HTTPAddr)
 		if err != nil {

@@ -147,27 +147,6 @@ func (t *Table) List() string {
 	return strings.Join(names, ", ")
 }
 
-// PostgreSQL drops a leading line end each time that it prints XML. So a value goes in with one more, and then prints as it did.
-func (c Column) input(printed []byte) string {
-	if c.XML && bytes.HasPrefix(printed, []byte("\n")) {
-		return "\n" + string(printed)
-	}
-	return string(printed)
-}
-
-// Outputs returns the columns as SQL whose values CopyIn takes.
-func (t *Table) Outputs() string {
-	var outputs []string
-	for _, c := range t.Columns {
-		output := sqltext.Quote(c.Name)
-		if c.XML {
-			output = fmt.Sprintf(`CASE WHEN %s IS NOT NULL THEN regexp_replace(concat(%[1]s), '^\n', E'\n\n') END`, output)
-		}
-		outputs = append(outputs, output)
-	}
-	return strings.Join(outputs, ", ")
-}
-
 // CopyIn returns the statement that loads the columns.
 func (t *Table) CopyIn() string {
 	if t.Columns == nil {

@@ -28,7 +28,8 @@ type Table struct {
 // Column is one of a Table's. Its Type is SQL.
 type Column struct {
 	Name, Type string
-	Key, XML   bool
+	Key        bool
+	XML        []Path
 }
 
 // values has the text of each column. NULL is nil.

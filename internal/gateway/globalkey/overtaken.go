@@ -1,0 +1,296 @@
+package globalkey
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// A cascade within a shard runs with its write, and so may delete a child before a check across shards that PostgreSQL would run first.
+// The shard notes such a child. If its parent has gone too, and that check comes before the cascade, the child still counts there.
+
+// origin is a write whose notes are taken together.
+type origin struct {
+	write catalog.Change
+	// path is that of its own rows' events; see task.
+	path []uint32
+	// timed is that of its tasks.
+	timed bool
+	// cascades keeps what Catalog.CascadeTo gives for deletions.
+	cascades map[uint32][]uint32
+	// checks are for the deleted children of its parents, and have yet to become tasks.
+	checks []note
+}
+
+// moment is when a row was noted.
+type moment struct {
+	*origin
+	shard int
+	turn  int64
+}
+
+// beside reports whether the turns of two moments can be compared.
+func (m moment) beside(other moment) bool { return m.origin == other.origin && m.shard == other.shard }
+
+// removal is a child that such a cascade has deleted.
+type removal struct {
+	moment
+	// crossing is the key of the row's own table, which may be a partition.
+	crossing *catalog.Crossing
+	// cascade has the columns by which it was found.
+	cascade []string
+	row     subject
+}
+
+// removals brings them together with their parents, in whichever order they are noted. Its maps go by identify.
+type removals struct {
+	origins []*origin
+	parents map[uint64]moment
+	// waiting has the children whose parents an action may yet delete.
+	waiting map[uint64][]*removal
+	// acted has the parents whose deletions' actions have run.
+	acted map[uint64]bool
+	size  int
+	// missesParents and missesChildren say that some were not kept, for lack of room.
+	missesParents, missesChildren bool
+}
+
+// begin returns the origin of the next write.
+func (g *removals) begin(write catalog.Change, path []uint32) *origin {
+	if g.origins == nil {
+		g.parents, g.waiting, g.acted = map[uint64]moment{}, map[uint64][]*removal{}, map[uint64]bool{}
+	}
+	o := &origin{write: write, path: path, cascades: map[uint32][]uint32{}}
+	g.origins = append(g.origins, o)
+	return o
+}
+
+// parentSize is the bytes that are kept for a parent.
+const parentSize = 40
+
+// identify gives equal values of a key the same number, whichever side they are from.
+func identify(x *catalog.Crossing, side catalog.KeySide, s subject) uint64 {
+	text := []byte(x.ID)
+	for i, c := range side.Columns {
+		value, base := *s[i], c.Base
+		if base.Modifier = -1; base.Caseless {
+			value = strings.ToLower(value)
+		}
+		hash, ok := base.Hash(shardkey.Value{Data: []byte(value)})
+		if !ok {
+			hash = shardkey.Sum([]byte(value))
+		}
+		text = binary.BigEndian.AppendUint64(text, hash)
+	}
+	return maphash.Bytes(valueSeed, text)
+}
+
+// values returns some columns of the row. The subject is nil if one is NULL.
+func (r *removal) values(names []string) (side catalog.KeySide, s subject) {
+	all := r.crossing.Overtaking.Row.Columns
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(c *catalog.Column) bool { return c.Name == name })
+		if i < 0 || r.row[i] == nil {
+			return side, nil
+		}
+		side.Columns, s = append(side.Columns, all[i]), append(s, r.row[i])
+	}
+	return side, s
+}
+
+// declared returns the key under which the parents of x are noted.
+func (a *agenda) declared(x *catalog.Crossing) *catalog.Crossing {
+	table, k := a.Catalog.Declared(x.From.Table, x.ForeignKey)
+	return cmp.Or(table.CrossingOf(k.Name), x)
+}
+
+// pathTo returns the path of the rows that a write and its shards' cascades delete from a table, if they reach it.
+func (a *agenda) pathTo(o *origin, table uint32) (path []uint32, reached bool) {
+	rest, known := o.cascades[table]
+	if !known {
+		rest = a.Catalog.CascadeTo(o.write, catalog.Change{Table: table, Kinds: catalog.Delete})
+		o.cascades[table] = rest
+	}
+	return slices.Concat(o.path, rest), rest != nil || table == o.write.Table
+}
+
+// matchRemovals takes the notes of removals out of some, and adds a check for each that still counts. Busy says that actions are to come.
+func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, error) {
+	g := &a.removals
+	busy = busy || slices.ContainsFunc(notes, func(n note) bool { return n.event.acts() })
+	for _, n := range notes {
+		if n.event != restricted && n.event != lost || !n.crossing.Overtaken {
+			continue
+		}
+		if g.missesChildren {
+			return nil, errTooManyRemovals()
+		}
+		id := identify(n.crossing, n.crossing.To, n.subject)
+		if g.size > MaxHeld && g.waiting[id] == nil {
+			g.missesParents = true
+		} else if _, known := g.parents[id]; !known {
+			g.parents[id], g.size = moment{o, n.shard, n.turn}, g.size+parentSize
+		}
+	}
+	for _, n := range notes {
+		if n.event != removed {
+			continue
+		}
+		if g.missesParents {
+			return nil, errTooManyRemovals()
+		}
+		r, err := removalOf(n, o)
+		if err != nil {
+			return nil, err
+		}
+		id := identify(a.declared(n.crossing), n.crossing.From, r.row)
+		switch parent, gone := g.parents[id]; {
+		case gone:
+			a.checkInTurn(parent, r)
+		case !busy:
+		case g.size > MaxHeld:
+			g.missesChildren = true
+		default:
+			g.waiting[id], g.size = append(g.waiting[id], r), g.size+n.size()
+		}
+	}
+	return slices.DeleteFunc(notes, func(n note) bool { return n.event == removed }), nil
+}
+
+// matchWaiting follows the last of a write's notes.
+func (a *agenda) matchWaiting() {
+	for id, children := range a.removals.waiting {
+		if parent, gone := a.removals.parents[id]; gone {
+			for _, r := range children {
+				a.checkInTurn(parent, r)
+			}
+			delete(a.removals.waiting, id)
+		}
+	}
+	for _, o := range a.removals.origins {
+		a.add(o.checks, o)
+		o.checks = nil
+	}
+}
+
+func errTooManyRemovals() error {
+	e := sqlerr.New(sqlerr.CodeLimit, "the statement's cascades have deleted too many rows that also refer to others across shards")
+	e.Hint = "Delete fewer rows at a time."
+	return e
+}
+
+// removalOf reads a note whose subject is the number of the cascade, and then the row.
+func removalOf(n note, o *origin) (*removal, error) {
+	noted := n.crossing.Overtaking
+	if noted == nil || len(n.subject) != 1+len(noted.Row.Columns) {
+		return nil, errMalformed
+	}
+	i, err := strconv.Atoi(*n.subject[0])
+	if err != nil || i < 0 || i >= len(noted.Cascades) {
+		return nil, errMalformed
+	}
+	return &removal{moment{o, n.shard, n.turn}, n.crossing, noted.Cascades[i], n.subject[1:]}, nil
+}
+
+// checkInTurn has the parent's check meet the child, unless the cascade comes first.
+func (a *agenda) checkInTurn(parent moment, r *removal) {
+	x, child := a.declared(r.crossing), r.crossing.From.Table
+	if r.beside(parent) && (r.turn < parent.turn || x.Early && (a.Strays == nil || !a.Strays(r.shard))) {
+		return
+	}
+	first := false
+	for _, k := range child.ForeignKeys {
+		if k.OnDelete == "c" && child.CrossingOf(k.Name) == nil && slices.Equal(k.Columns, r.cascade) {
+			order := a.compareCascade(parent, r, k)
+			if order > 0 {
+				return
+			}
+			first = first || order < 0
+		}
+	}
+	if first {
+		n := note{event: eventFor(x.OnDelete, deleted), crossing: x, subject: r.row[:len(x.Columns)], shard: parent.shard, turn: parent.turn, child: r}
+		parent.checks, a.size = append(parent.checks, n), a.size+n.size()
+	}
+}
+
+// compareCascade is compare, for a parent's check and the cascade of k that may have deleted its child. It gives 0 if it cannot tell.
+func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey) int {
+	x := a.declared(r.crossing)
+	checked, reachesCheck := a.pathTo(parent.origin, x.Parent)
+	cascaded, reachesCascade := a.pathTo(r.origin, k.Parent)
+	if (!reachesCheck || !reachesCascade) && (k.Parent != x.Parent || r.origin != parent.origin) {
+		return 0
+	}
+	order := comparePaths(checked, cascaded)
+	if side, other := r.values(r.crossing.SameParent(k)); order == 0 && other != nil {
+		order = byValue(r.row[:len(other)], other)
+		if at := a.removals.parents[identify(x, side, other)]; at.beside(parent) {
+			order = cmp.Compare(parent.turn, at.turn)
+		}
+	}
+	_, k = a.Catalog.Declared(r.crossing.From.Table, k)
+	return cmp.Or(order, cmp.Compare(x.OID, k.OID))
+}
+
+// noteAction follows the action for these deleted parents.
+func (g *removals) noteAction(x *catalog.Crossing, subjects []subject) {
+	for _, s := range subjects {
+		g.acted[identify(x, x.To, s)] = true
+	}
+}
+
+// stillRefers reports whether the actions so far would have left a child as it was, had the cascade not deleted it.
+func (a *agenda) stillRefers(t *task, r *removal) bool {
+	child := r.crossing.From.Table
+	for _, k := range child.ForeignKeys {
+		if y := child.CrossingOf(k.Name); y != nil {
+			if side, s := r.values(k.Columns); s != nil && clears(k, r.crossing) && a.removals.acted[identify(a.declared(y), side, s)] {
+				return false
+			}
+			continue
+		}
+		// Such an action's own cascade might have, which nothing tells any more.
+		_, k = a.Catalog.Declared(child, k)
+		for _, o := range a.removals.origins[slices.Index(a.removals.origins, r.origin)+1:] {
+			if path, reached := a.pathTo(o, k.Parent); reached && o.write.Kinds == catalog.Delete && clears(k, r.crossing) &&
+				cmp.Or(comparePaths(path, t.path), cmp.Compare(k.OID, t.crossing.OID)) < 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// clears reports whether a child has no parent under x once k has acted on a deletion.
+func clears(k catalog.ForeignKey, x *catalog.Crossing) bool {
+	sets := func(name string) bool {
+		return slices.Contains(k.Columns, name) && (k.Sets == nil || slices.Contains(k.Sets, name))
+	}
+	return k.OnDelete == "c" || k.Acts(catalog.Delete) && slices.ContainsFunc(x.Columns, sets)
+}
+
+// checkRemovals is Checker.check for those notes of a task that stand for deleted children.
+func (a *agenda) checkRemovals(t *task, notes []note) (err error) {
+	var subjects []subject
+	for _, n := range notes {
+		if n.child != nil && a.stillRefers(t, n.child) {
+			subjects = append(subjects, n.subject)
+		}
+	}
+	x, broken := t.crossing, positionsOf(subjects)
+	if subjects != nil && t.event == lost {
+		broken, err = a.withoutParent(x, search{cat: a.Catalog, in: x.To, of: x.From, subjects: subjects}, broken)
+	}
+	if err != nil || len(broken) == 0 {
+		return err
+	}
+	return a.orphaned(x, t.event, subjects[broken[0]])
+}

@@ -1,0 +1,34 @@
+package damage_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// The directory is left as by a release that kept no bounds.
+func TestPagesThatWereZeroedBeforeAnUpgrade(t *testing.T) {
+	s := newScene(t, testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1}))
+	s.Run("CREATE TABLE cold WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
+	s.directly().Run("CHECKPOINT")
+	file := s.fileOf("cold")
+	s.must(s.cluster.Kill(s.victim.Name))
+	s.must(os.RemoveAll(s.path("sluice_bounds")))
+	s.must(os.RemoveAll(s.path("sluice_extents")))
+	s.must(zero(file, nil))
+	s.cluster.Heal(t)
+	testcluster.KnownBug(t, "upgrade-learns-bounds-from-own-disk", s.Run("SELECT count(*) FROM cold") != "5000")
+}
+
+// Any other commit flushes the record, and the cut is then noticed. So it may take several tries.
+func TestFileThatIsCutBeforeItsRecordIsFlushed(t *testing.T) {
+	c, shown := testcluster.Start(t, oneShard), false
+	for try := 0; try < 20 && !shown; try++ {
+		s := newScene(t, c)
+		got, err := s.directly().Try("INSERT INTO public.answers VALUES (1); COPY (SELECT WHERE false) TO '%s'; SELECT count(*) FROM public.answers",
+			"/proc/self/cwd/"+s.directly().Run("SELECT pg_relation_filepath('public.answers')"))
+		shown = err == nil && got == "0"
+	}
+	testcluster.KnownBug(t, "unlogged-pages-are-lost", shown)
+}
