@@ -1,6 +1,6 @@
 # The round of bug fixes after caab299
 
-Release caab299 passed all of its own checks. Models that had not written it then showed 143 bugs on the real system, each with a script. This entry sums up what was done about them, and about those that later testers found. Each bug has its own file in [bugs](bugs). The README lists [those that are open](../README.md#known-issues).
+Release caab299 passed all of its own checks. Models that had not written it then showed 143 bugs on the real system, each with a script. This entry sums up what was done about them, and about those that later testers found. Each bug has its own file in [bugs](bugs). The README lists [those that are open](../docs/known-issues.md).
 
 ## Why the checks had passed
 

@@ -25,7 +25,7 @@ func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 	tests, err := filepath.Glob("../*/*_test.go")
 	testcluster.Check(t, err)
 	marked := find(`testcluster\.KnownBug\(t, "([\w-]+)"`, tests...)
-	listed := find(`(?m)^\| \[([\w-]+)\]\(journal/bugs/`, "../../README.md")
+	listed := find(`(?m)^\| \[([\w-]+)\]\(\.\./journal/bugs/`, "../../docs/known-issues.md")
 	if !slices.Equal(marked, listed) {
 		t.Errorf("tests are expected to fail for %v, and the known issues are %v", marked, listed)
 	}
