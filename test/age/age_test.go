@@ -112,6 +112,8 @@ func TestAClusterWhoseIDsWrapAround(t *testing.T) {
 }
 
 // livesOn takes a release's aged cluster through an upgrade, vacuum, crashes, a migration and a restore.
+//
+//test:old-release
 func livesOn(t *testing.T, from string, counters ageing.Counters) *testcluster.Cluster {
 	dir := archive.Dir(t.TempDir())
 	c := testcluster.New(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1, ShardFlags: []string{"--archive=" + string(dir)}})
@@ -174,6 +176,7 @@ func restore(t *testing.T, c *testcluster.Cluster, from archive.Dir) testcluster
 	return testcluster.Dial(t, regexp.MustCompile(`postgres://\S+`).FindString(out))
 }
 
+//test:old-release
 func TestAClusterThatItsAgeHasStrandedBetweenReleasesOpens(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{Shards: 2, Gateways: 1})
 	release.Start(t, c, release.Second)

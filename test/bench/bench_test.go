@@ -47,6 +47,8 @@ func mustRun(t *testing.T, line string, more ...string) *drive.Report {
 }
 
 // Each trigger makes one PostgreSQL misbehave in a way that only one of the job's checks can see.
+//
+//test:planted
 func TestTheSaleCatchesPlantedBugs(t *testing.T) {
 	dsn := plainpg.Start(t)
 	for _, bug := range []struct{ name, when, body, want string }{
@@ -74,6 +76,7 @@ func TestTheSaleCatchesPlantedBugs(t *testing.T) {
 	}
 }
 
+//test:load
 func TestOnACluster(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 3})
 	dir := "--dir=" + cluster.Dir

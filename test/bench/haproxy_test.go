@@ -48,6 +48,7 @@ func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {
 	return dsn.String()
 }
 
+//test:load
 func TestSaleBehindHAProxyWhileAGatewayDies(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2})
 	dsn := startHAProxy(t, cluster)

@@ -12,6 +12,7 @@ import (
 
 const smallDesk = "helpdesk --customers 100 --sessions 8 --warmup 0s "
 
+//test:planted
 func TestTheHelpdeskCatchesPlantedBugs(t *testing.T) {
 	dsn := plainpg.Start(t)
 	for _, bug := range []struct{ name, when, body, want string }{
@@ -38,6 +39,7 @@ func TestTheHelpdeskCatchesPlantedBugs(t *testing.T) {
 	}
 }
 
+//test:load
 func TestTheHelpdeskOnACluster(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 3})
 	for _, flags := range []string{"", "--literal --repeatable-read"} {

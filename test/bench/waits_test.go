@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
+//test:load
 func TestTheReportBlamesAKilledPrimary(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3})
 	testcluster.Lengthen(t, func(factor int) error {

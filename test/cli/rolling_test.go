@@ -23,6 +23,8 @@ var long = flag.Bool("long", false, "also change a cluster under a sale, which t
 var timed = flag.Bool("timed", false, "fail if the restarts take over 90 s; for a quiet machine")
 
 // The sale checks every answer, and at its end every acknowledged order.
+//
+//test:load
 func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")

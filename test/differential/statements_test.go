@@ -64,6 +64,8 @@ func (p *pair) roundOnNewRows(g *generator, seen *tally) int {
 }
 
 // onClusters runs a workload on clusters of several sizes, in schemas whose names start with prefix.
+//
+//test:search 1shards 8shards
 func onClusters(t *testing.T, prefix string, count int, w workload) {
 	plain := reference.DSN(t)
 	if *existing != "" {

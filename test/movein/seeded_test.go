@@ -183,12 +183,14 @@ func importSeeded(t *testing.T, seed uint64, migrate bool) {
 	wantEqualDumps(t, m)
 }
 
+//test:search
 func TestGeneratedImportsBesideUpkeepEndEqual(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { importSeeded(t, seed, false) })
 	}
 }
 
+//test:search
 func TestGeneratedImportsBesideAMigrationStopOrEndEqual(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { importSeeded(t, 1000+seed, true) })

@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
-	"strconv"
 	"strings"
-	"time"
 )
 
 // batch is the tests that one process runs.
@@ -16,31 +13,39 @@ type batch struct {
 	program *program
 	// tests run without the subtests in skip.
 	tests, skip []string
-	seconds     int
+	kind        kind
+	weight      weight
 }
 
 // outcome is what became of a batch.
 type outcome struct {
 	batch
-	// results has every test and subtest that has ended.
-	results map[string]result
-	output  string
-	err     error
+	cores []int
+	*transcript
+	err error
 }
 
-type result struct {
-	// verdict is PASS, FAIL or SKIP.
-	verdict string
-	seconds int
-}
-
-func (b batch) run(ctx context.Context) outcome {
-	// Tests that call t.Parallel start clusters of their own, which the limit on batches would not count.
-	cmd := b.program.command(ctx, "-test.v", "-test.timeout=30m", "-test.parallel=2", "-test.paniconexit0",
+func (b batch) run(ctx context.Context, cores []int) outcome {
+	// Tests that call t.Parallel start clusters of their own.
+	cmd := b.program.command(ctx, "-test.v=test2json", "-test.timeout=30m", "-test.parallel=2", "-test.paniconexit0",
 		"-test.run="+pattern(b.tests), "-test.skip="+pattern(b.skip))
-	cmd.WaitDelay = time.Minute // for a process that a test has left with its output
-	output, err := cmd.CombinedOutput()
-	return b.judge(string(output), err)
+	underKeeper(cmd, cores)
+	o := outcome{batch: b, cores: cores, transcript: newTranscript(b.program.weighedAs)}
+	out, err := cmd.StdoutPipe()
+	if cmd.Stderr = cmd.Stdout; err == nil {
+		err = cmd.Start()
+	}
+	if err == nil {
+		err = errors.Join(o.read(out, func() float64 { return cpuBelow(cmd.Process.Pid) }), cmd.Wait())
+	}
+	for _, test := range b.tests {
+		// A subtest may have been renamed since it was recorded. It then runs with the rest of its test.
+		if parent, _, _ := strings.Cut(test, "/"); o.verdicts[parent] == "" {
+			err = errors.Join(err, fmt.Errorf("%s gave no result", parent))
+		}
+	}
+	o.err = err
+	return o
 }
 
 // pattern matches exactly these tests and subtests, in the syntax of -test.run.
@@ -50,22 +55,4 @@ func pattern(names []string) string {
 		choices = append(choices, "^"+strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^")+"$")
 	}
 	return strings.Join(choices, "|")
-}
-
-var resultLine = regexp.MustCompile(`--- (PASS|FAIL|SKIP): (\S+) \(([\d.]+)s\)`)
-
-func (b batch) judge(output string, exit error) outcome {
-	o := outcome{batch: b, results: map[string]result{}, output: output, err: exit}
-	for _, match := range resultLine.FindAllStringSubmatch(output, -1) {
-		seconds, _ := strconv.ParseFloat(match[3], 64)
-		o.results[match[2]] = result{match[1], int(math.Round(seconds))}
-	}
-	for _, test := range b.tests {
-		// A subtest may have been renamed since it was recorded. It then runs in the batch of the unknown ones.
-		parent, _, _ := strings.Cut(test, "/")
-		if _, ended := o.results[parent]; !ended {
-			o.err = errors.Join(o.err, fmt.Errorf("%s gave no result", parent))
-		}
-	}
-	return o
 }

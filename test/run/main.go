@@ -1,10 +1,13 @@
 // Command run runs the project's tests side by side. Call it from the checkout's root:
 //
-//	go run ./test/run [-jobs N] [-record] SUITE...
+//	go run ./test/run [-record FILE] [-only REGEXP] NAME...
+//
+// Each name is a tier (gate or deep), a suite, or a package such as ./test/sql.
 //
 // "go test" runs a package's tests one after another, and most of ours share a cluster whose nodes they
 // kill, so they cannot call t.Parallel. This command cuts each package into batches, and runs each batch in a
-// process of its own, which starts its own cluster. One limit covers all packages, since a starved cluster fails over.
+// process of its own, which starts its own cluster. A starved cluster fails over, so a batch starts only
+// when the processors that it is known to need are free.
 //
 // A test must therefore not depend on another. The run fails unless every listed test has reported a result.
 package main
@@ -16,54 +19,57 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"runtime"
+	"regexp"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
 )
 
-const durationsFile = "test/run/durations.txt"
+const weightsFile = "test/run/weights.txt"
+
+var (
+	record    = flag.String("record", os.Getenv("SLUICE_TEST_RECORD"), "write "+weightsFile+", brought up to date by this run, to this `file`")
+	only      = flag.String("only", "", "run only the tests whose names match this `regexp`")
+	buildOnly = flag.Bool("build-only", false, "build the tests, and run none")
+	fill      = flag.Float64("fill", 0.8, "the `share` of the processors that tests are planned to use")
+)
 
 func main() {
-	// Tests spend much of their time waiting, so even a small machine runs several.
-	jobs := flag.Int("jobs", max(4, runtime.NumCPU()), "how many batches run at once")
-	record := flag.Bool("record", false, "rewrite "+durationsFile+", by which the longest tests start first")
+	keepIfAsked()
 	flag.Parse()
 	log.SetFlags(0)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
-	if err := run(ctx, flag.Args(), *jobs, *record); err != nil {
+	if err := run(ctx, flag.Args()); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(ctx context.Context, names []string, jobs int, record bool) error {
-	known, err := readDurations(durationsFile)
+func run(ctx context.Context, names []string) error {
+	known, err := readWeights(weightsFile)
 	if err != nil {
 		return err
 	}
-	programs, err := buildSuites(ctx, names)
+	chosen, err := regexp.Compile(*only)
 	if err != nil {
 		return err
 	}
+	programs, err := findPrograms(ctx, names)
+	if err != nil {
+		return err
+	}
+	building := startMeter()
+	if err := build(ctx, programs, chosen); err != nil {
+		return err
+	}
+	if fmt.Println("Built in", building); *buildOnly {
+		return nil
+	}
+
 	batches := schedule(programs, known)
-	results := newReport(os.Stdout, batches)
-	var workers errgroup.Group
-	workers.SetLimit(jobs)
-	for _, b := range batches {
-		workers.Go(func() error {
-			if ctx.Err() == nil {
-				results.add(b.run(ctx))
-			}
-			return ctx.Err()
-		})
-	}
-	if err := workers.Wait(); err != nil {
-		return fmt.Errorf("not all tests have run: %w", err)
-	}
-	if record {
-		if err := results.durations.write(durationsFile); err != nil {
-			return err
+	results := newReport(os.Stdout, batches, known)
+	newMachine(allowedCores(), *fill).runAll(ctx, batches, func(b batch, cores []int) { results.add(b.run(ctx, cores)) })
+	if *record != "" {
+		if err := known.write(*record); err != nil {
+			log.Print(err)
 		}
 	}
 	return results.close()

@@ -15,47 +15,65 @@ type suite struct {
 	packages []string
 	// only and except, if set, choose among the packages' tests.
 	only, except *regexp.Regexp
-	buildFlags   []string
-	// testFlags are for every package, and packageFlags for the one in that directory.
-	testFlags    []string
+	// depth chooses among them by their kinds.
+	depth depth
+	// race builds with the race detector, and short leaves out what needs a server.
+	race, short bool
+	// long gives the flags without which some tests are skipped or shortened.
+	long bool
+	// postgres is the major version to run on, if not the usual one.
+	postgres string
+
 	packageFlags map[string][]string
 	env          []string
 }
 
-var errNoSuchSuite = errors.New("name suites among: standard, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18, or a package such as ./test/sql")
+// depth says whether a suite has the tests of the deep kinds, the others, or both.
+type depth int
+
+const (
+	anyDepth depth = iota
+	notDeep
+	onlyDeep
+)
+
+func (d depth) has(k kind) bool { return d == anyDepth || k.deep() == (d == onlyDeep) }
+
+// tiers has the suites of the two runs of CI. Together they have every test.
+var tiers = map[string][]string{
+	"gate": {"full", "race", "postgres-18"},
+	"deep": {"long", "race-cluster", "postgres-15", "postgres-16", "postgres-17"},
+}
+
+var errNoSuchSuite = errors.New("name a tier (gate or deep), a package such as ./test/sql, or suites among: " +
+	"standard, full, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18")
 
 var unitPackages = []string{"./cmd/...", "./internal/...", "./test/manual", "./test/simulation"}
 
-func findSuite(ctx context.Context, name string) (*suite, error) {
+func findSuite(name string) (*suite, error) {
 	s := &suite{name: name, packages: []string{"./..."}}
 	switch major, isVersion := strings.CutPrefix(name, "postgres-"); {
 	case name == "standard":
-	case name == "long": // the standard tests, and those that they leave out or shorten
-		s.packageFlags = map[string][]string{
-			"test/failover": {"-all"}, "test/cli": {"-long"}, "test/load": {"-long"}, "test/simulation": {"-long"}, "test/verify": {"-long"},
-		}
-		if exec.CommandContext(ctx, "scripts/can-mount").Run() == nil {
-			s.packageFlags["test/failover"], s.packageFlags["test/meta"] = []string{"-all", "-mount"}, []string{"-mount"}
-		}
+		s.depth = notDeep
+	case name == "full": // the standard tests, with nothing skipped or shortened
+		s.depth, s.long = notDeep, true
+	case name == "long": // all other tests, likewise
+		s.depth, s.long = onlyDeep, true
 	case name == "unit": // those that need no cluster
-		s.packages, s.testFlags = unitPackages, []string{"-test.short"}
-	case name == "smoke":
-		s.packages = []string{"./test/audit", "./test/sql", "./test/verify"}
-		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*)$`)
+		s.packages, s.short = unitPackages, true
+	case name == "smoke": // a few that do, and those that read the manual
+		s.packages = []string{"./test/audit", "./test/sql", "./test/verify", "./test/bench", "./test/feed", "./test/movein", "./test/upgrade"}
+		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*|TheManual.*|SaleBehindHAProxy.*)$`)
 	case name == "race-cluster": // the gateway's sessions and its executor, in nodes that are built to detect races too
-		s.packages, s.buildFlags = []string{"./test/session", "./test/sql"}, []string{"-race"}
+		s.packages, s.race = []string{"./test/session", "./test/sql"}, true
 		// The detector multiplies a gateway's memory, and its time for each byte.
 		s.except = regexp.MustCompile(`BoundsOnMemory|IdleSessionsAreSmall|WouldTakeGigabytes|ResultsOfEverySize`)
 	case name == "race":
-		s.packages, s.buildFlags, s.testFlags = unitPackages, []string{"-race"}, []string{"-test.short"}
+		s.packages, s.race, s.short = unitPackages, true, true
 	case strings.HasPrefix(name, "./"):
 		s.packages = []string{name}
 	case isVersion: // recovery, and a short "sluice verify"
-		bin, err := output(exec.CommandContext(ctx, "scripts/get-postgres", major))
-		if err != nil {
-			return nil, err
-		}
-		s.packages, s.env = []string{"./internal/shard/postgres", "./test/verify"}, []string{"SLUICE_PG_BIN=" + bin}
+		s.packages, s.postgres = []string{"./internal/shard/postgres", "./test/verify"}, major
 		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|OneLostWrite|FlippedBitInALog|LossOfPowerOnAll|PromisesHoldWhileNodesFail`)
 	default:
 		return nil, errNoSuchSuite
@@ -63,20 +81,42 @@ func findSuite(ctx context.Context, name string) (*suite, error) {
 	return s, nil
 }
 
-func (s *suite) has(test string) bool {
-	excepted := s.except != nil && s.except.MatchString(test)
-	return !excepted && (s.only == nil || s.only.MatchString(test))
+// prepare gets what the suite needs from the machine.
+func (s *suite) prepare(ctx context.Context) error {
+	if s.long {
+		s.packageFlags = map[string][]string{
+			"test/failover": {"-all"}, "test/cli": {"-long"}, "test/load": {"-long"}, "test/simulation": {"-long"}, "test/verify": {"-long"},
+		}
+		if exec.CommandContext(ctx, "scripts/can-mount").Run() == nil {
+			s.packageFlags["test/failover"], s.packageFlags["test/meta"] = []string{"-all", "-mount"}, []string{"-mount"}
+		}
+	}
+	if s.postgres == "" {
+		return nil
+	}
+	bin, err := output(exec.CommandContext(ctx, "scripts/get-postgres", s.postgres))
+	s.env = append(s.env, "SLUICE_PG_BIN="+bin)
+	return err
 }
 
-func (s *suite) flags(dir string) []string { return slices.Concat(s.testFlags, s.packageFlags[dir]) }
+// parts returns what the suite runs of a test.
+func (s *suite) parts(test string, m mark) []part {
+	if s.except != nil && s.except.MatchString(test) || s.only != nil && !s.only.MatchString(test) {
+		return nil
+	}
+	return slices.DeleteFunc(m.divide(test), func(p part) bool { return !s.depth.has(p.kind) })
+}
 
-// late lists the tests that repeat runs of a fixed length until enough work is done. Among all the others, their runs get
-// so little done that they start a cluster dozens of times. So they begin when no other batch is waiting.
-var late = []string{"TestNoReadSeesPartOfATransfer"}
+func (s *suite) flags(dir string) []string {
+	if s.short {
+		return []string{"-test.short"}
+	}
+	return s.packageFlags[dir]
+}
 
 // divisible lists the long tests whose subtests do not depend on each other, and so may go into different batches.
 var divisible = map[string][]string{
-	"test/simulation": {"TestPlantedBugsAreCaught"},
+	"test/simulation": {"TestPlantedBugsAreCaught", "TestBugsPlantedInAdditionsAreCaught"},
 	"test/sql":        {"TestScripts"},
 	"test/verify":     {"TestEveryPlantedBugStillApplies"},
 }

@@ -32,6 +32,8 @@ func capMemory(t *testing.T, pid, moreMiB int) {
 
 // Each load meets a new gateway, which gathers little garbage, and may add only what the manual allows for that load.
 // It runs under a cap of twice that, the manual's share for the collector, and must serve another session afterwards.
+//
+//test:timed
 func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 	const (
 		bufferMiB = 8

@@ -176,6 +176,7 @@ var plantedInAdditions = []plantedBug{
 		edit{coreDir + "results.go", "r.Then >= shardwire.Prepare:", "r.Then >= shardwire.Prepare && !r.Pays():"}},
 }
 
+//test:planted
 func TestBugsPlantedInAdditionsAreCaught(t *testing.T) {
 	for _, bug := range plantedInAdditions {
 		t.Run(bug.name, func(t *testing.T) {

@@ -261,6 +261,7 @@ func (e edit) simulate(t *testing.T, tests string, flags ...string) (output stri
 	return string(out), err
 }
 
+//test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
@@ -288,6 +289,8 @@ func (bug plantedBug) wantCaught(t *testing.T, tests string) {
 }
 
 // No schedule has enough commits to fill the ledger's list of recent ones, after which it goes by its index.
+//
+//test:search
 func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
 	shortLog := edit{ledgerDir + "log.go", "const recentCommits = 2048", "const recentCommits = 2"}
 	if shortLog.source(t); !*long {

@@ -188,6 +188,7 @@ func TestAnIndexThatCannotBeRebuiltConcernsOnlyItsTable(t *testing.T) {
 	})
 }
 
+//test:old-release
 func TestWhatIsNoLongerAcceptedConcernsOnlyItsTable(t *testing.T) {
 	c := begun(t, first)
 	const fill = `CREATE OR REPLACE FUNCTION fill_%s() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -220,6 +221,7 @@ func TestWhatIsNoLongerAcceptedConcernsOnlyItsTable(t *testing.T) {
 		"INSERT INTO offers VALUES (NULL); INSERT INTO events VALUES (1); INSERT INTO tolls VALUES ('new')")
 }
 
+//test:old-release
 func TestUpWaitsWhileAShardIsAtWork(t *testing.T) {
 	c := begun(t, first)
 	const define = "CREATE OR REPLACE FUNCTION slow(v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$DECLARE began timestamptz := clock_timestamp(); BEGIN %s RETURN v; END$$"

@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
+//test:old-release
 func TestTriggersThatGetCallsWorkStraightAfterAnUpgrade(t *testing.T) {
 	c := begun(t, third)
 	c.Session(t, 0).RunEach("CREATE TABLE sales (k int); CREATE TABLE trail (k int)", "SELECT create_distributed_table('sales', 'k'), create_distributed_table('trail', 'k')",

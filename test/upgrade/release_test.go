@@ -12,6 +12,8 @@ const first, second, third, fourth = release.First, release.Second, release.Thir
 var buildRelease, startRelease = release.Build, release.Start
 
 // fromEach runs a test for each release.
+//
+//test:old-release 388c4e5bdb caab299922 55ffa9f35e
 func fromEach(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range []string{first, second, third, fourth} {
 		t.Run(release, func(t *testing.T) { test(t, release) })

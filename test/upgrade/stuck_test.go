@@ -10,6 +10,8 @@ import (
 )
 
 // The second release could not finish these upgrades from the first, which then no longer served either.
+//
+//test:old-release
 func TestAClusterThatAnEarlierUpgradeLeftStuckOpens(t *testing.T) {
 	logged := func(text string) func(*testing.T, *testcluster.Cluster) {
 		return func(t *testing.T, c *testcluster.Cluster) {

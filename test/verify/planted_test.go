@@ -378,6 +378,7 @@ var plantAll = flag.Bool("plant-all", false, "plant every bug, which takes over 
 
 var duration = regexp.MustCompile(`\b\d+s\b`)
 
+//test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {

@@ -69,6 +69,7 @@ func TestEverySnapshotIsABeginningOfTheFeed(t *testing.T) {
 	mustHold(t, "--feed --shards 3 --replicas 1 --clients 6 --exporters 0 --bulk-mb 0 --faults kill-gateway --count 2")
 }
 
+//test:load
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	want, duration := 1_000, "10s" // starting the cluster costs more than that
 	if *long {
@@ -81,6 +82,7 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 
 const overload = "--shards 3 --replicas 1 --faults none --clients 1500 --shard-flag=--max-backends=16 --duration 15s"
 
+//test:load
 func TestPromisesHoldUnderOverload(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
@@ -90,6 +92,7 @@ func TestPromisesHoldUnderOverload(t *testing.T) {
 	}
 }
 
+//test:timed
 func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	kinds := []string{"kill-primary", "kill-gateway", "pause-primary"}
 	probe := exec.Command("ip", "link", "add", "type", "veth")

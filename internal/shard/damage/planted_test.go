@@ -65,6 +65,7 @@ func TestEachPlantedBugStillApplies(t *testing.T) {
 	}
 }
 
+//test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs PostgreSQL, and builds its package once for each")

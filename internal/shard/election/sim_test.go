@@ -59,6 +59,8 @@ func TestSimulationIsDeterministic(t *testing.T) {
 }
 
 // Each planted bug removes one rule. If the checks missed it, they would prove nothing about that rule.
+//
+//test:planted
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, planted := range plantedBugs {
 		t.Run(string(planted), func(t *testing.T) {

@@ -47,6 +47,7 @@ var plantedBugs = []struct{ name, file, old, new, caughtBy string }{{
 	"filter.go", "unix.SEEK_END, stop", "unix.SEEK_END, allow", "TestNoCutFileIsMeasured",
 }}
 
+//test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the package once for each")

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// laneCores is the size of a lane. A test so has the same processors and as few neighbours on a large machine as on a small one.
+	laneCores = 4
+	// leastCores is what a batch counts for at least, since even one that mostly waits has bursts, and needs memory and ports.
+	leastCores = 0.4
+)
+
+// machine is the processors, cut into lanes. A batch and all that it starts stay in their lane, so a greedy one starves no other lane.
+type machine struct {
+	lanes []*lane
+	fill  float64
+}
+
+type lane struct {
+	cores   []int
+	batches int
+	// booked is the cores that its batches need.
+	booked float64
+}
+
+func allowedCores() (cores []int) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		for core := range runtime.NumCPU() {
+			allowed.Set(core)
+		}
+	}
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+func newMachine(cores []int, fill float64) *machine {
+	m := &machine{fill: fill}
+	count := max(1, len(cores)/laneCores)
+	for i := range count {
+		m.lanes = append(m.lanes, &lane{cores: cores[i*len(cores)/count : (i+1)*len(cores)/count]})
+	}
+	return m
+}
+
+// booking is a batch's hold on some lanes.
+type booking struct {
+	batch
+	lanes []*lane
+}
+
+// runAll calls run for each batch as soon as it fits, and returns when all calls have. It starts none once ctx has ended.
+func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, []int)) {
+	ended := make(chan booking)
+	for running := 0; ; running-- {
+		var admitted []booking
+		if ctx.Err() == nil {
+			admitted, waiting = m.admit(waiting)
+		}
+		for _, b := range admitted {
+			go func() {
+				run(b.batch, b.cores())
+				ended <- b
+			}()
+		}
+		if running += len(admitted); running == 0 {
+			return
+		}
+		m.count(<-ended, -1)
+	}
+}
+
+// admit books lanes for the batches that fit. One that does not fit keeps later ones out of the emptiest lanes, so its turn comes.
+func (m *machine) admit(waiting []batch) (admitted []booking, left []batch) {
+	open := slices.Clone(m.lanes)
+	for _, b := range waiting {
+		slices.SortStableFunc(open, func(x, y *lane) int { return cmp.Compare(m.room(y), m.room(x)) })
+		wanted := min(max(1, kinds[b.kind].lanes), len(m.lanes))
+		best := open[:min(wanted, len(open))]
+		if len(best) < wanted || slices.ContainsFunc(best, func(l *lane) bool { return l.batches > 0 && m.need(b, l) > m.room(l) }) {
+			open, left = open[len(best):], append(left, b)
+			continue
+		}
+		admitted = append(admitted, booking{b, slices.Clone(best)})
+		m.count(admitted[len(admitted)-1], 1)
+	}
+	return admitted, left
+}
+
+func (m *machine) room(l *lane) float64 { return m.fill*float64(len(l.cores)) - l.booked }
+
+func (m *machine) need(b batch, l *lane) float64 {
+	whole := m.fill * float64(len(l.cores))
+	switch {
+	case kinds[b.kind].lanes > 0:
+		return whole
+	case !b.program.servers: // nothing is gained by leaving it room to spare
+		return min(whole, 0.99*m.fill*max(leastCores, b.weight.cores()))
+	}
+	return min(whole, max(leastCores, b.weight.cores()))
+}
+
+// count adds a booking to its lanes, or with a sign of -1 takes it out.
+func (m *machine) count(b booking, sign int) {
+	for _, l := range b.lanes {
+		l.batches, l.booked = l.batches+sign, l.booked+float64(sign)*m.need(b.batch, l)
+	}
+}
+
+func (b booking) cores() (cores []int) {
+	for _, l := range b.lanes {
+		cores = append(cores, l.cores...)
+	}
+	return cores
+}

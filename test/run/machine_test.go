@@ -1,0 +1,41 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+var anyKind = rapid.SampledFrom(slices.Sorted(maps.Keys(kinds)))
+
+func TestEveryBatchGetsItsTurnAndNoLaneIsOverbooked(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const fill = 0.8
+		m := newMachine(make([]int, rapid.IntRange(1, 33).Draw(t, "cores")), fill)
+		var waiting []batch
+		for _, cores := range rapid.SliceOf(rapid.Float64Range(0, 6)).Draw(t, "needs") {
+			waiting = append(waiting, batch{program: &program{servers: true}, kind: anyKind.Draw(t, "kind"), weight: weight{1, cores}})
+		}
+		var running, admitted []booking
+		for len(waiting) > 0 {
+			admitted, waiting = m.admit(waiting)
+			if running = append(running, admitted...); len(running) == 0 {
+				t.Fatalf("%d batches wait for an empty machine", len(waiting))
+			}
+			for _, l := range m.lanes {
+				on := slices.DeleteFunc(slices.Clone(running), func(b booking) bool { return !slices.Contains(b.lanes, l) })
+				var cores float64
+				for _, b := range on {
+					if cores += b.weight.cores(); len(on) > 1 && (kinds[b.kind].lanes > 0 || cores > fill*float64(len(l.cores))+1e-6) {
+						t.Fatalf("a lane of %d has %+v", len(l.cores), on)
+					}
+				}
+			}
+			i := rapid.IntRange(0, len(running)-1).Draw(t, "the next to end")
+			m.count(running[i], -1)
+			running = slices.Delete(running, i, i+1)
+		}
+	})
+}
