@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,12 +15,17 @@ const (
 	laneCores = 4
 	// leastCores is what a batch counts for at least, since even one that mostly waits has bursts, and needs memory and ports.
 	leastCores = 0.4
+	// lookEvery is how often the lanes' idle time is read, and so how often a cluster may start in one.
+	lookEvery = time.Second
+	// leastIdle is the share of a lane that must be idle for another cluster to start there, whatever the weights say.
+	leastIdle = 0.15
 )
 
 // machine is the processors, cut into lanes. A batch and all that it starts stay in their lane, so a greedy one starves no other lane.
 type machine struct {
 	lanes []*lane
 	fill  float64
+	times processorTimes
 }
 
 type lane struct {
@@ -27,6 +33,8 @@ type lane struct {
 	batches int
 	// booked is the cores that its batches need.
 	booked float64
+	// busy says that it had too little idle time when last looked at, or has taken a batch since.
+	busy bool
 }
 
 func allowedCores() (cores []int) {
@@ -61,8 +69,8 @@ type booking struct {
 
 // runAll calls run for each batch as soon as it fits, and returns when all calls have. It starts none once ctx has ended.
 func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, []int)) {
-	ended := make(chan booking)
-	for running := 0; ; running-- {
+	ended, looks := make(chan booking), time.Tick(lookEvery)
+	for running := 0; ; {
 		var admitted []booking
 		if ctx.Err() == nil {
 			admitted, waiting = m.admit(waiting)
@@ -76,8 +84,22 @@ func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, [
 		if running += len(admitted); running == 0 {
 			return
 		}
-		m.count(<-ended, -1)
+		select {
+		case b := <-ended:
+			running--
+			m.count(b, -1)
+		case <-looks:
+			m.look(readProcessorTimes())
+		}
 	}
+}
+
+// look guards against weights that are too low, and against other work on the machine.
+func (m *machine) look(now processorTimes) {
+	for _, l := range m.lanes {
+		l.busy = now.idleSince(m.times, l.cores) < leastIdle
+	}
+	m.times = now
 }
 
 // admit books lanes for the batches that fit. One that does not fit keeps later ones out of the emptiest lanes, so its turn comes.
@@ -86,15 +108,19 @@ func (m *machine) admit(waiting []batch) (admitted []booking, left []batch) {
 	for _, b := range waiting {
 		slices.SortStableFunc(open, func(x, y *lane) int { return cmp.Compare(m.room(y), m.room(x)) })
 		wanted := min(max(1, kinds[b.kind].lanes), len(m.lanes))
-		best := open[:min(wanted, len(open))]
-		if len(best) < wanted || slices.ContainsFunc(best, func(l *lane) bool { return l.batches > 0 && m.need(b, l) > m.room(l) }) {
-			open, left = open[len(best):], append(left, b)
+		fitting := slices.DeleteFunc(slices.Clone(open), func(l *lane) bool { return !m.fits(b, l) })
+		if len(fitting) < wanted {
+			open, left = open[min(wanted, len(open)):], append(left, b)
 			continue
 		}
-		admitted = append(admitted, booking{b, slices.Clone(best)})
+		admitted = append(admitted, booking{b, fitting[:wanted]})
 		m.count(admitted[len(admitted)-1], 1)
 	}
 	return admitted, left
+}
+
+func (m *machine) fits(b batch, l *lane) bool {
+	return l.batches == 0 || m.need(b, l) <= m.room(l) && (!l.busy || !b.program.servers)
 }
 
 func (m *machine) room(l *lane) float64 { return m.fill*float64(len(l.cores)) - l.booked }
@@ -114,6 +140,7 @@ func (m *machine) need(b batch, l *lane) float64 {
 func (m *machine) count(b booking, sign int) {
 	for _, l := range b.lanes {
 		l.batches, l.booked = l.batches+sign, l.booked+float64(sign)*m.need(b.batch, l)
+		l.busy = l.busy || sign > 0 && b.program.servers
 	}
 }
 

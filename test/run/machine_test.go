@@ -20,6 +20,7 @@ func TestEveryBatchGetsItsTurnAndNoLaneIsOverbooked(t *testing.T) {
 		}
 		var running, admitted []booking
 		for len(waiting) > 0 {
+			m.look(nil)
 			admitted, waiting = m.admit(waiting)
 			if running = append(running, admitted...); len(running) == 0 {
 				t.Fatalf("%d batches wait for an empty machine", len(waiting))
@@ -38,4 +39,15 @@ func TestEveryBatchGetsItsTurnAndNoLaneIsOverbooked(t *testing.T) {
 			running = slices.Delete(running, i, i+1)
 		}
 	})
+}
+
+func TestABusyLaneTakesNoFurtherCluster(t *testing.T) {
+	m := newMachine([]int{0}, 10)
+	admitted, waiting := m.admit(slices.Repeat([]batch{{program: &program{servers: true}}}, 3))
+	m.look(processorTimes{0: {idle: 1, all: 100}})
+	whileBusy, waiting := m.admit(waiting)
+	m.look(processorTimes{0: {idle: 50, all: 200}})
+	if onceIdle, _ := m.admit(waiting); len(admitted) != 1 || len(whileBusy) != 0 || len(onceIdle) != 1 {
+		t.Errorf("it took %d batches, then %d, then %d", len(admitted), len(whileBusy), len(onceIdle))
+	}
 }

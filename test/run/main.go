@@ -21,15 +21,17 @@ import (
 	"os/signal"
 	"regexp"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const weightsFile = "test/run/weights.txt"
 
 var (
-	record    = flag.String("record", os.Getenv("SLUICE_TEST_RECORD"), "write "+weightsFile+", brought up to date by this run, to this `file`")
-	only      = flag.String("only", "", "run only the tests whose names match this `regexp`")
-	buildOnly = flag.Bool("build-only", false, "build the tests, and run none")
-	fill      = flag.Float64("fill", 0.8, "the `share` of the processors that tests are planned to use")
+	record = flag.String("record", os.Getenv("SLUICE_TEST_RECORD"), "write "+weightsFile+", brought up to date by this run, to this `file`")
+	only   = flag.String("only", "", "run only the tests whose names match this `regexp`")
+	beside = flag.String("beside", "", "a shell `command` that runs beside the build, and must succeed before any test starts")
+	fill   = flag.Float64("fill", 0.8, "the `share` of the processors that tests are planned to use")
 )
 
 func main() {
@@ -57,12 +59,16 @@ func run(ctx context.Context, names []string) error {
 		return err
 	}
 	building := startMeter()
-	if err := build(ctx, programs, chosen); err != nil {
+	var steps errgroup.Group
+	steps.Go(func() error { return build(ctx, programs, chosen) })
+	steps.Go(func() error {
+		_, err := output(tool(ctx, "sh", "-c", *beside))
+		return err
+	})
+	if err := steps.Wait(); err != nil {
 		return err
 	}
-	if fmt.Println("Built in", building); *buildOnly {
-		return nil
-	}
+	fmt.Println("Built in", building)
 
 	batches := schedule(programs, known)
 	results := newReport(os.Stdout, batches, known)

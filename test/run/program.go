@@ -57,7 +57,7 @@ func programsOf(ctx context.Context, name string) (programs []*program, err erro
 		return nil, err
 	}
 	const withTests = `{{if or .TestGoFiles .XTestGoFiles}}.{{slice .ImportPath (len .Module.Path)}} {{.TestImports}} {{.XTestImports}}{{end}}`
-	listed, err := output(exec.CommandContext(ctx, "go", append([]string{"list", "-f", withTests}, s.packages...)...))
+	listed, err := output(tool(ctx, "go", append([]string{"list", "-f", withTests}, s.packages...)...))
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func build(ctx context.Context, programs []*program, chosen *regexp.Regexp) erro
 		}
 		// Each compiler that ran beside this would compile the shared packages once more.
 		steps[p.suite.race] = func() error {
-			_, err := output(exec.CommandContext(ctx, "go", "build", p.raceFlag(), "./..."))
+			_, err := output(tool(ctx, "go", "build", p.raceFlag(), "./..."))
 			return err
 		}
 	}
@@ -105,7 +105,7 @@ func build(ctx context.Context, programs []*program, chosen *regexp.Regexp) erro
 	clear(steps)
 	for _, p := range programs {
 		steps[p.path] = func() error {
-			_, err := output(exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-w", p.raceFlag(), "-o", p.path, "./"+p.dir))
+			_, err := output(tool(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-w", p.raceFlag(), "-o", p.path, "./"+p.dir))
 			return err
 		}
 		for _, crashPoints := range []bool{false, true} {
@@ -171,12 +171,20 @@ func (p *program) weighedAs(name string) string {
 
 func (p *program) String() string { return p.dir + " (" + p.suite.name + ")" }
 
+// tool is a command of the build. Go's tools are much quicker if they collect garbage less often.
+func tool(ctx context.Context, name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Env = append(os.Environ(), "GOGC=400")
+	return cmd
+}
+
 // output runs a command that has to succeed.
 func output(cmd *exec.Cmd) (string, error) {
-	cmd.Stderr = os.Stderr
+	var complaints strings.Builder
+	cmd.Stderr = &complaints
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("%s: %w\n%s", cmd, err, out)
+		return "", fmt.Errorf("%s: %w\n%s%s", cmd, err, out, &complaints)
 	}
 	return strings.TrimSpace(string(out)), nil
 }
