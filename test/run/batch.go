@@ -15,6 +15,8 @@ type batch struct {
 	tests, skip []string
 	kind        kind
 	weight      weight
+	// spare says not to start the package's shared cluster.
+	spare bool
 }
 
 // outcome is what became of a batch.
@@ -29,6 +31,9 @@ func (b batch) run(ctx context.Context, cores []int) outcome {
 	// Tests that call t.Parallel start clusters of their own.
 	cmd := b.program.command(ctx, "-test.v=test2json", "-test.timeout=30m", "-test.parallel=2", "-test.paniconexit0",
 		"-test.run="+pattern(b.tests), "-test.skip="+pattern(b.skip))
+	if b.spare {
+		cmd.Args = append(cmd.Args, "-no-shared-cluster")
+	}
 	underKeeper(cmd, cores)
 	o := outcome{batch: b, cores: cores, transcript: newTranscript(b.program.weighedAs)}
 	out, err := cmd.StdoutPipe()

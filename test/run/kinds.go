@@ -3,9 +3,6 @@ package main
 import (
 	"fmt"
 	"go/ast"
-	"go/parser"
-	"go/token"
-	"path/filepath"
 	"strings"
 )
 
@@ -62,19 +59,19 @@ func (m mark) divide(test string) []part {
 	return parts
 }
 
-// readMarks has an entry for each function in a package's test files.
 func readMarks(dir string) (map[string]mark, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, "*_test.go"))
+	files, err := readSource(dir)
 	if err != nil {
 		return nil, err
 	}
+	return files.marks()
+}
+
+// marks has an entry for each function.
+func (s source) marks() (map[string]mark, error) {
 	own := map[string]mark{}
 	var functions []*ast.FuncDecl
-	for _, path := range paths {
-		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments|parser.SkipObjectResolution)
-		if err != nil {
-			return nil, err
-		}
+	for path, file := range s {
 		below := map[*ast.CommentGroup]string{}
 		for _, declaration := range file.Decls {
 			if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv == nil {

@@ -26,6 +26,8 @@ type program struct {
 	// servers says that its tests may start nodes or PostgreSQL. Other tests only compute.
 	servers bool
 	marks   map[string]mark
+	// sharers has the tests that use the package's shared cluster, if it has one.
+	sharers map[string]bool
 	parts   []part
 }
 
@@ -64,7 +66,12 @@ func programsOf(ctx context.Context, name string) (programs []*program, err erro
 	for line := range strings.Lines(listed) {
 		dir, imports, _ := strings.Cut(line, " ")
 		p := &program{suite: s, dir: filepath.Clean(dir), servers: !s.short && startsServers.MatchString(imports)}
-		if p.marks, err = readMarks(p.dir); err != nil {
+		files, err := readSource(p.dir)
+		if err != nil {
+			return nil, err
+		}
+		p.sharers = files.sharers()
+		if p.marks, err = files.marks(); err != nil {
 			return nil, err
 		}
 		if p.path, err = filepath.Abs(filepath.Join("bin", "suites", "race="+strconv.FormatBool(s.race), p.dir+".test")); err != nil {
@@ -157,6 +164,12 @@ func (p *program) id(test string) testID {
 		return testID{p.dir, "race", test}
 	}
 	return testID{p.dir, "plain", test}
+}
+
+// sparesCluster says that the package has a shared cluster, which this test does not use.
+func (p *program) sparesCluster(name string) bool {
+	test, _, _ := strings.Cut(name, "/")
+	return p.sharers != nil && !p.sharers[test]
 }
 
 // weighedAs returns the test or subtest whose weight includes this one's.

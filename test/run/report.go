@@ -76,7 +76,7 @@ func (r *report) fail(o outcome) {
 func (r *report) weigh(o outcome) {
 	for name, took := range o.took {
 		// The batch of a subtest runs only a little of its test.
-		if name == setup || strings.Contains(name, "/") || slices.Contains(o.tests, name) {
+		if name == setup && !o.spare || strings.Contains(name, "/") || slices.Contains(o.tests, name) {
 			r.weights.note(o.program, name, took)
 		}
 	}

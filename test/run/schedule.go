@@ -56,12 +56,15 @@ func pack(p *program, parts []part, known weights) (batches []batch) {
 	appetite := func(test part) float64 { return known.of(p, test.name).cores() }
 	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(appetite(b), appetite(a)) })
 	for _, test := range parts {
-		w := known.of(p, test.name)
+		w, spare := known.of(p, test.name), p.sparesCluster(test.name)
 		i := slices.IndexFunc(batches, func(b batch) bool {
-			return b.kind == test.kind && b.weight.seconds+w.seconds <= batchSeconds && !b.contradicts(test)
+			return b.kind == test.kind && b.spare == spare && b.weight.seconds+w.seconds <= batchSeconds && !b.contradicts(test)
 		})
 		if i < 0 {
-			i, batches = len(batches), append(batches, batch{program: p, kind: test.kind, weight: known[p.id(setup)]})
+			i, batches = len(batches), append(batches, batch{program: p, kind: test.kind, spare: spare})
+			if !spare {
+				batches[i].weight = known[p.id(setup)]
+			}
 		}
 		b := &batches[i]
 		b.tests, b.skip, b.weight = append(b.tests, test.name), append(b.skip, test.skip...), b.weight.plus(w)

@@ -42,11 +42,11 @@ func (d depth) has(k kind) bool { return d == anyDepth || k.deep() == (d == only
 // tiers has the suites of the two runs of CI. Together they have every test.
 var tiers = map[string][]string{
 	"gate": {"full", "race", "postgres-18"},
-	"deep": {"long", "race-cluster", "postgres-15", "postgres-16", "postgres-17"},
+	"deep": {"long", "race-long", "race-cluster", "postgres-15", "postgres-16", "postgres-17"},
 }
 
 var errNoSuchSuite = errors.New("name a tier (gate or deep), a package such as ./test/sql, or suites among: " +
-	"standard, full, long, unit, smoke, race, race-cluster, postgres-15 to postgres-18")
+	"standard, full, long, unit, smoke, race, race-long, race-cluster, postgres-15 to postgres-18")
 
 var unitPackages = []string{"./cmd/...", "./internal/...", "./test/manual", "./test/simulation"}
 
@@ -60,7 +60,7 @@ func findSuite(name string) (*suite, error) {
 	case name == "long": // all other tests, likewise
 		s.depth, s.long = onlyDeep, true
 	case name == "unit": // those that need no cluster
-		s.packages, s.short = unitPackages, true
+		s.packages, s.short, s.depth = unitPackages, true, notDeep
 	case name == "smoke": // a few that do, and those that read the manual
 		s.packages = []string{"./test/audit", "./test/sql", "./test/verify", "./test/bench", "./test/feed", "./test/movein", "./test/upgrade"}
 		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*|TheManual.*|SaleBehindHAProxy.*)$`)
@@ -69,7 +69,9 @@ func findSuite(name string) (*suite, error) {
 		// The detector multiplies a gateway's memory, and its time for each byte.
 		s.except = regexp.MustCompile(`BoundsOnMemory|IdleSessionsAreSmall|WouldTakeGigabytes|ResultsOfEverySize`)
 	case name == "race":
-		s.packages, s.race, s.short = unitPackages, true, true
+		s.packages, s.race, s.short, s.depth = unitPackages, true, true, notDeep
+	case name == "race-long":
+		s.packages, s.race, s.short, s.depth = unitPackages, true, true, onlyDeep
 	case strings.HasPrefix(name, "./"):
 		s.packages = []string{name}
 	case isVersion: // recovery, and a short "sluice verify"

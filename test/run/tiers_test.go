@@ -1,6 +1,8 @@
 package main
 
 import (
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"maps"
 	"os"
@@ -23,6 +25,8 @@ func TestEveryTestIsInOneTier(t *testing.T) {
 		way := p.suite.name
 		if p.suite.long {
 			way = "unshortened"
+		} else if p.suite.race && p.suite.short {
+			way = "race"
 		}
 		for function, m := range p.marks {
 			for _, part := range p.suite.parts(function, m) {
@@ -40,11 +44,14 @@ func TestEveryTestIsInOneTier(t *testing.T) {
 				if n := runs[run{dir, part.name, "unshortened"}]; n != 1 {
 					t.Errorf("%s: %s runs %d times", dir, part.name, n)
 				}
+				if n := runs[run{dir, part.name, "race"}]; n != 1 && (!strings.HasPrefix(dir, "test/") && !strings.HasPrefix(dir, "examples/")) {
+					t.Errorf("%s: %s runs %d times with the race detector", dir, part.name, n)
+				}
 			}
 		}
 	}
 	for _, want := range []run{
-		{"test/simulation", "TestPlantedBugsAreCaught", "race"}, // which shows that each still applies
+		{"test/simulation", "TestPlantedBugsAreCaught", "race"},
 		{"test/sql", "TestScripts", "race-cluster"},
 		{"test/verify", "TestPromisesHoldWhileNodesFail", "postgres-15"},
 		{"test/verify", "TestPromisesHoldWhileNodesFail", "postgres-16"},
@@ -90,5 +97,23 @@ func TestMarks(t *testing.T) {
 		if _, err := read(wrong); err == nil {
 			t.Errorf("accepted %q", wrong)
 		}
+	}
+}
+
+func TestWhichTestsUseTheSharedCluster(t *testing.T) {
+	file, err := parser.ParseFile(token.NewFileSet(), "", `package a
+		var shared *testcluster.Cluster
+		var cases = []func(){func() { scene{}.heal() }}
+		func TestMain(m *testing.M) { testcluster.Main(m, &shared, testcluster.Options{}) }
+		func (scene) heal() { shared.Heal(nil) }
+		func TestDirectly() { _ = shared.Dir }
+		func TestThroughOthers() { cases[0]() }
+		func TestOwn() { testcluster.Start(nil, testcluster.Options{}) }`, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &program{sharers: source{"": file}.sharers()}
+	if p.sparesCluster("TestDirectly/a") || p.sparesCluster("TestThroughOthers") || !p.sparesCluster("TestOwn") {
+		t.Error(p.sharers)
 	}
 }

@@ -288,11 +288,12 @@ func (bug plantedBug) wantCaught(t *testing.T, tests string) {
 	t.Errorf("the check of %s found nothing:\n%s", bug.caughtBy, output)
 }
 
+var shortLog = edit{ledgerDir + "log.go", "const recentCommits = 2048", "const recentCommits = 2"}
+
 // No schedule has enough commits to fill the ledger's list of recent ones, after which it goes by its index.
 //
 //test:search
 func TestALedgerThatForgetsKeepsEveryPromise(t *testing.T) {
-	shortLog := edit{ledgerDir + "log.go", "const recentCommits = 2048", "const recentCommits = 2"}
 	if shortLog.source(t); !*long {
 		t.Skip("runs with -long")
 	}

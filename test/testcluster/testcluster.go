@@ -57,6 +57,8 @@ type Cluster struct {
 	lifeline     io.Closer
 }
 
+var noShared = flag.Bool("no-shared-cluster", false, "the chosen tests do not use the package's cluster; for test/run")
+
 // Main starts a cluster, stores it in *cluster, runs the tests, stops it and calls the cleanups.
 // With -short it runs nothing.
 func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) {
@@ -66,10 +68,13 @@ func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) 
 	if flag.Lookup("test.list").Value.String() != "" {
 		os.Exit(m.Run())
 	}
-	c, err := Prepare(options)
-	if err == nil {
-		*cluster = c
-		err = c.up()
+	var c *Cluster
+	var err error
+	if !*noShared {
+		if c, err = Prepare(options); err == nil {
+			*cluster = c
+			err = c.up()
+		}
 	}
 	code := 1
 	if err == nil {

@@ -47,6 +47,14 @@ var plantedBugs = []struct{ name, file, old, new, caughtBy string }{{
 	"filter.go", "unix.SEEK_END, stop", "unix.SEEK_END, allow", "TestNoCutFileIsMeasured",
 }}
 
+func TestEveryPlantedBugStillApplies(t *testing.T) {
+	for _, bug := range plantedBugs {
+		if strings.Count(string(must(os.ReadFile(bug.file))), bug.old) != 1 {
+			t.Errorf("%s no longer has %q just once, so plant this bug anew", bug.file, bug.old)
+		}
+	}
+}
+
 //test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
@@ -56,9 +64,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			source := string(must(os.ReadFile(bug.file)))
-			if strings.Count(source, bug.old) != 1 {
-				t.Fatalf("%s no longer has %q just once, so plant this bug anew", bug.file, bug.old)
-			}
 			changed, overlay := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
 			check(os.WriteFile(changed, []byte(strings.Replace(source, bug.old, bug.new, 1)), 0o600))
 			check(os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs(bug.file)): changed}})), 0o600))
