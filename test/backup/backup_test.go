@@ -107,6 +107,7 @@ func stamp(t time.Time) string { return t.Format(time.RFC3339Nano) }
 // keepFourMinutes gives a base backup every 34 s.
 const keepFourMinutes = "--archive-keep=4m"
 
+//test:load
 func TestRestoresUnderTransfersAndFailovers(t *testing.T) {
 	restoreUnderTransfers(t, start(t, 2, 3, keepFourMinutes))
 }

@@ -81,6 +81,7 @@ func (s *objectStore) keys(prefix string) (keys []string) {
 	return keys
 }
 
+//test:load
 func TestRestoresFromABucketUnderTransfersAndFailovers(t *testing.T) {
 	restoreUnderTransfers(t, startObjectStore(t).archive(2, 3, keepFourMinutes))
 }

@@ -73,6 +73,7 @@ func TestOppositeTransfersFinish(t *testing.T) {
 	l.finish(t, s)
 }
 
+//test:load
 func TestTheBooksBalanceThroughFailoversAndASplit(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Splits: 1})
 	s := openBank(t, c)

@@ -24,7 +24,7 @@ var timed = flag.Bool("timed", false, "fail if the restarts take over 90 s; for 
 
 // The sale checks every answer, and at its end every acknowledged order.
 //
-//test:load
+//test:heavy-load
 func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")

@@ -5,12 +5,22 @@ import (
 	"testing"
 )
 
-func TestTable(t *testing.T)  { harmRelation(t, "", "mark = 1") }
-func TestBTree(t *testing.T)  { harmRelation(t, "btree (k)", "k = ANY ("+oddKeys+")") }
-func TestHash(t *testing.T)   { harmRelation(t, "hash (k)", "k = ANY ("+oddKeys+")") }
-func TestGIN(t *testing.T)    { harmRelation(t, "gin (a) WITH (fastupdate = off)", "a && "+oddKeys) }
-func TestGiST(t *testing.T)   { harmRelation(t, "gist (p)", "p |>> point(0, 0)") }
+func TestTable(t *testing.T) { harmRelation(t, "", "mark = 1") }
+func TestBTree(t *testing.T) { harmRelation(t, "btree (k)", "k = ANY ("+oddKeys+")") }
+
+//test:search
+func TestHash(t *testing.T) { harmRelation(t, "hash (k)", "k = ANY ("+oddKeys+")") }
+
+//test:search
+func TestGIN(t *testing.T) { harmRelation(t, "gin (a) WITH (fastupdate = off)", "a && "+oddKeys) }
+
+//test:search
+func TestGiST(t *testing.T) { harmRelation(t, "gist (p)", "p |>> point(0, 0)") }
+
+//test:search
 func TestSPGiST(t *testing.T) { harmRelation(t, "spgist (p)", "p |>> point(0, 0)") }
+
+//test:search
 func TestBRIN(t *testing.T) {
 	harmRelation(t, "brin (mark, pad) WITH (pages_per_range = 1)", "mark = 1")
 }

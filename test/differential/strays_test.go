@@ -14,6 +14,8 @@ import (
 var amongStrays = flag.Int("strays", 400, "statements to generate for each split, while its halves have each other's rows")
 
 // A statement must give the right answer, or wait for the deletion.
+//
+//test:search
 func TestStatementsAmongStrays(t *testing.T) {
 	for parent := range 2 {
 		t.Run(fmt.Sprint("shard", parent), func(t *testing.T) {

@@ -54,6 +54,7 @@ func (p *publisher) follow(round int, tables []string, write func()) {
 	replica.Run("DROP SUBSCRIPTION s")
 }
 
+//test:search
 func TestASubscriberFollowsStatements(t *testing.T) {
 	p := publish(t)
 	p.createSchema()
@@ -69,6 +70,8 @@ func TestASubscriberFollowsStatements(t *testing.T) {
 }
 
 // No feed has DDL. So the tables are migrated while they are published, and a subscriber with their new form then follows.
+//
+//test:search
 func TestASubscriberFollowsMigratedTables(t *testing.T) {
 	p := publish(t)
 	s := newSite(p.pair)

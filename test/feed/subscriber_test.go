@@ -41,6 +41,7 @@ func transfer(ctx context.Context, dsn string) {
 	}
 }
 
+//test:load
 func TestASubscriberSeesWholeTransfersThroughFaults(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 2, Splits: 1})
 	s, replica := c.Session(t, 0), testcluster.Dial(t, plainpg.Start(t))

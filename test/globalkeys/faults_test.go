@@ -39,6 +39,7 @@ func TestAValueCanBeUsedAgainWhileASplitHasLeftItsRow(t *testing.T) {
 	}
 }
 
+//test:load
 func TestKeysHoldThroughFailoversAndASplit(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 3, Splits: 1})
 	goOn, finish := s.contenders()

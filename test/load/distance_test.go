@@ -27,7 +27,7 @@ const maxPrepared = 1024
 
 // Slow links keep commits in flight for long, so the deaths of a gateway and then a home strand many.
 //
-//test:load
+//test:heavy-load
 func TestPreparedTransactionsDrainBehindSlowLinks(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")

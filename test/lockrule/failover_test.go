@@ -17,6 +17,8 @@ func TestFailoverBeforeALockIsTaken(t *testing.T)   { playFailovers(t, atLock) }
 func TestFailoverBeforeAHolderCommits(t *testing.T) { playFailovers(t, beforeCommit) }
 
 // playFailovers has the primary of each shard in turn fail at one moment of many scenarios.
+//
+//test:search
 func playFailovers(t *testing.T, at moment) {
 	t.Parallel()
 	c, o := startCluster(t, distributed, 3), newOracle(t)

@@ -96,6 +96,9 @@ func playNested(t *testing.T, p placement, all []*action) {
 	playAll(t, f, o, scenarios)
 }
 
+//test:search
 func TestNestedLocksOfDistributedRows(t *testing.T) { playNested(t, distributed, nestedRowLocks()) }
-func TestNestedLocksOfPlainRows(t *testing.T)       { playNested(t, plain, nestedRowLocks()) }
-func TestLocksOfKeysAcrossShards(t *testing.T)      { playNested(t, distributed, crossingLocks()) }
+
+//test:search
+func TestNestedLocksOfPlainRows(t *testing.T)  { playNested(t, plain, nestedRowLocks()) }
+func TestLocksOfKeysAcrossShards(t *testing.T) { playNested(t, distributed, crossingLocks()) }

@@ -56,6 +56,7 @@ func (s scenario) chance(conflicts bool) float64 {
 	return chance
 }
 
+//test:search
 func playTable(t *testing.T, p, shared placement) {
 	t.Parallel()
 	f, o := onCluster(t, startCluster(t, shared, 1), p, 0), newOracle(t)

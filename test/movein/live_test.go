@@ -74,6 +74,7 @@ func wantEqual(a, b testcluster.Session, receipts *atomic.Int64) {
 	b.Want(fmt.Sprint(receipts.Load()), "SELECT count(*) FROM receipts")
 }
 
+//test:load
 func TestALiveDatabaseMovesInAndBackThroughCrashes(t *testing.T) {
 	m, old, cluster := start(t, shop, shopPlacement)
 	crashAt := func(flag string, moments ...string) {

@@ -124,6 +124,8 @@ func (w *twin) transaction(r *rand.Rand) string {
 }
 
 // Backends are shared more freely if no function declares a variable by a name that depends on the search path.
+//
+//test:search
 func TestSessionsGetTheirOwnAnswers(t *testing.T) {
 	for name, declaration := range map[string]string{"by path": "prices.price%TYPE", "portable": "numeric"} {
 		t.Run(name, func(t *testing.T) {

@@ -13,11 +13,13 @@ const (
 	ordinary kind = ""
 	// timed tests must meet a short deadline, or measure something.
 	timed kind = "timed"
-	// load is a workload that runs for a fixed time or to a fixed count, as fast as it can or at a high rate.
+	// load keeps clients at work for a time or to a count, often while nodes fail, and then checks what they got.
 	load kind = "load"
+	// heavyLoad does so at a rate, or with a crowd, that one lane cannot carry.
+	heavyLoad kind = "heavy-load"
 	// planted tests build the code with a bug, to show that a check can fail.
 	planted kind = "planted"
-	// search is a long run over generated cases, or the same run on a further size of cluster.
+	// search is a long run over drawn or combined cases, or the same run on a further size of cluster or kind of index.
 	search kind = "search"
 	// oldRelease tests start from a release before the last.
 	oldRelease kind = "old-release"
@@ -27,7 +29,15 @@ var kinds = map[kind]struct {
 	deep bool
 	// lanes is how many such a test has to itself.
 	lanes int
-}{ordinary: {}, timed: {lanes: 1}, load: {deep: true, lanes: 2}, planted: {deep: true}, search: {deep: true}, oldRelease: {deep: true}}
+}{
+	ordinary:   {},
+	timed:      {lanes: 1},
+	load:       {deep: true, lanes: 1},
+	heavyLoad:  {deep: true, lanes: 2},
+	planted:    {deep: true},
+	search:     {deep: true},
+	oldRelease: {deep: true},
+}
 
 func (k kind) deep() bool { return kinds[k].deep }
 

@@ -17,7 +17,7 @@ type report struct {
 	meter    meter
 	packages map[*program]*tally
 	failures []string
-	// weights gets the measures of the batches that pass.
+	// weights gets the measures of the tests that pass.
 	weights weights
 }
 
@@ -53,7 +53,8 @@ func (r *report) add(o outcome) {
 	if o.err != nil {
 		t.failed = true
 		r.fail(o)
-	} else if !o.program.suite.short || o.program.suite.race {
+	}
+	if !o.program.suite.short || o.program.suite.race {
 		r.weigh(o)
 	}
 	if t.batchesLeft--; t.batchesLeft == 0 {
@@ -76,7 +77,8 @@ func (r *report) fail(o outcome) {
 func (r *report) weigh(o outcome) {
 	for name, took := range o.took {
 		// The batch of a subtest runs only a little of its test.
-		if name == setup && !o.spare || strings.Contains(name, "/") || slices.Contains(o.tests, name) {
+		whole := strings.Contains(name, "/") || slices.Contains(o.tests, name)
+		if name == setup && !o.spare || whole && o.verdicts[name] != "FAIL" && o.verdicts[name] != "" {
 			r.weights.note(o.program, name, took)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 )
 
 // Doctors leave only while another is on call, interactively or in one statement, and come back one at a time.
+//
+//test:load
 func TestSomeoneStaysOnCallThroughFailovers(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 3, Replicas: 3, Gateways: 2})

@@ -49,6 +49,7 @@ func TestTLSRecordsAreNoLargerThanPostgreSQLs(t *testing.T) {
 	}
 }
 
+//test:search
 func TestResultsOfEverySizeReachPsycopg(t *testing.T) {
 	need(t, "/usr/lib/python3/dist-packages/psycopg")
 	const shares = 16

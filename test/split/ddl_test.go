@@ -26,6 +26,7 @@ var migration = []string{
 	"CREATE VIEW @.v AS SELECT * FROM @.a, @.r", "CREATE MATERIALIZED VIEW @.m AS SELECT count(*) FROM @.a",
 }
 
+//test:search
 func TestEachKindOfDDLAtEachStepOfASplit(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, Splits: len(commandSteps) + *racingSplits, CrashPoints: true})

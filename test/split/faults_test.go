@@ -16,6 +16,7 @@ var nodeSteps = []string{"data-made", "split-trailing", "split-sealed", "split-f
 // The steps at which the command dies. From the fourth on the split has committed.
 var commandSteps = []string{"split-begun", "split-replayed", "split-serving", "split-committed", "split-swept"}
 
+//test:search
 func TestASplitOutlivesANodeAtEachStep(t *testing.T) {
 	t.Parallel()
 	for _, step := range nodeSteps {

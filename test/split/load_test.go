@@ -168,6 +168,7 @@ func behind(t *testing.T, c *testcluster.Cluster, shard int) testcluster.Session
 	return testcluster.Dial(t, c.SocketDSN(c.Primary(t, shard)))
 }
 
+//test:load
 func TestSplitsUnderLoadShowClientsNothing(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 3})

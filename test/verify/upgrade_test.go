@@ -58,6 +58,7 @@ func buildNextRelease(t *testing.T) (program string) {
 
 var keptIn = regexp.MustCompile(`the logs and the record are in (.*)`)
 
+//test:load
 func TestRollingUpgrade(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs a cluster")

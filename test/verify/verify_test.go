@@ -47,6 +47,7 @@ func run(t *testing.T, program, flags string) (report verify.Report, output stri
 	return report, string(out)
 }
 
+//test:load
 func mustHold(t *testing.T, flags string) verify.Report {
 	t.Helper()
 	if testing.Short() {
@@ -69,7 +70,7 @@ func TestEverySnapshotIsABeginningOfTheFeed(t *testing.T) {
 	mustHold(t, "--feed --shards 3 --replicas 1 --clients 6 --exporters 0 --bulk-mb 0 --faults kill-gateway --count 2")
 }
 
-//test:load
+//test:heavy-load
 func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	want, duration := 1_000, "10s" // starting the cluster costs more than that
 	if *long {
@@ -82,7 +83,7 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 
 const overload = "--shards 3 --replicas 1 --faults none --clients 1500 --shard-flag=--max-backends=16 --duration 15s"
 
-//test:load
+//test:heavy-load
 func TestPromisesHoldUnderOverload(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
