@@ -262,7 +262,7 @@ func (n *node) leave() {
 // observe tells the member of changes to the shard's record, and to the disk.
 func (n *node) observe(ctx context.Context) error {
 	var seen int64
-	var nextLook time.Duration
+	var nextLook, fullSince time.Duration
 	var toldFull bool
 	for {
 		changed := n.topology.Changed()
@@ -284,9 +284,9 @@ func (n *node) observe(ctx context.Context) error {
 			if full := n.postgres.Full(); n.full.Swap(full) != full {
 				slog.Warn("disk space changed", "nearly_full", full)
 				setFlag(diskFullGauge, full)
+				fullSince = alarm.Now()
 			}
-			// Among disks that are all spent, a handover would only undo the deletion that frees them.
-			if yields := n.full.Load() && !n.spent.Load(); yields != toldFull {
+			if yields := n.full.Load() && n.yieldsForRoom(alarm.Now()-fullSince); yields != toldFull {
 				toldFull = yields
 				n.handle(election.DiskFull(yields))
 			}

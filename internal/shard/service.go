@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/shard/primary"
+	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/sequence"
 	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/split"
@@ -20,7 +21,7 @@ type service interface {
 	Stats() primary.Stats
 	Hush() (resume func())
 	StopSorts(pids []int) bool
-	StopWriters(pids []int)
+	StopWriters(room.Verdict)
 	SplitState(context.Context) (split.State, error)
 	Oracle() *oracle.Client
 	Spares() *warmup.Spares

@@ -96,10 +96,7 @@ func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	for _, member := range d.members {
 		d.leave(member, 40)
 	}
-	testcluster.Eventually(t, "a refusal", func() bool {
-		_, err := d.Try("INSERT INTO orders VALUES (1)")
-		return testcluster.SQLState(err) == "53100"
-	})
+	d.awaitRefusal("INSERT INTO orders VALUES (1)")
 	for _, sql := range []string{
 		"SELECT buy()", "SELECT lo_from_bytea(0, 'x')", "EXPLAIN ANALYZE INSERT INTO orders VALUES (1)",
 		"WITH d AS (DELETE FROM orders WHERE id = 0) UPDATE orders SET id = 2", "DELETE FROM orders WHERE id = 0; INSERT INTO orders VALUES (1)",
@@ -118,6 +115,103 @@ func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	d.awaitCommit()
 }
 
+// fill leaves each member so much room, on a disk that keeps its reserve.
+func (d smallDisks) fill(freeMB uint64) {
+	for _, member := range d.members {
+		var disk syscall.Statfs_t
+		testcluster.Check(d.T, syscall.Statfs(d.NodeDir(member), &disk))
+		size := disk.Bavail*uint64(disk.Bsize) - freeMB<<20
+		testcluster.Check(d.T, exec.CommandContext(d.T.Context(), "fallocate", "-l", fmt.Sprint(size), filepath.Join(d.NodeDir(member), "filler")).Run())
+	}
+}
+
+func (d smallDisks) awaitRefusal(sql string) {
+	testcluster.Eventually(d.T, "a refusal", func() bool {
+		_, err := d.Try(sql)
+		return testcluster.SQLState(err) == "53100"
+	})
+}
+
+// audit has a trigger store 2 kB for each deleted event. It takes its time, as a node on a busy machine does.
+func (d smallDisks) audit(trigger string) {
+	d.RunEach("CREATE TABLE events AS SELECT generate_series(1, 200000) AS id", "CREATE TABLE archive (id int, body text)",
+		`CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO archive VALUES (old.id, repeat(md5(''), 58)); PERFORM pg_sleep(0.01) WHERE old.id % 100 = 0; RETURN NULL; END $$`,
+		"CREATE "+trigger+" FOR EACH ROW EXECUTE FUNCTION keep()")
+}
+
+func TestDeletionThatStoresMuchIsStopped(t *testing.T) {
+	for name, trigger := range map[string]string{
+		"at once":  "TRIGGER keep AFTER DELETE ON events",
+		"deferred": "CONSTRAINT TRIGGER keep AFTER DELETE ON events INITIALLY DEFERRED",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startOnSmallDisks(t, 700, "--max-wal-mb=32")
+			d.audit(trigger)
+			d.fill(110)
+			term := d.Primary(t, 0).Term
+			d.Fails("53100", "DELETE FROM events")
+			d.Want("200000", "SELECT count(*) FROM events")
+			d.Run("TRUNCATE archive")
+			if d.awaitCommit(); d.Primary(t, 0).Term != term {
+				t.Error("the shard has failed over")
+			}
+		})
+	}
+}
+
+func TestSmallAuditedDeletionsLeaveTheLastRoom(t *testing.T) {
+	d := startOnSmallDisks(t, 700, "--max-wal-mb=32")
+	d.audit("TRIGGER keep AFTER DELETE ON events")
+	d.fill(200)
+	for _, member := range d.members {
+		d.leave(member, 44)
+	}
+	d.awaitRefusal("INSERT INTO orders VALUES (1)")
+	d.Fails("53100", "SELECT 1 INTO copy")
+	d.Run("DELETE FROM events WHERE id = 1")
+	for _, member := range d.members {
+		d.leave(member, 22)
+	}
+	d.awaitRefusal("DELETE FROM events WHERE id = 2")
+	d.RunEach("DELETE FROM orders", "TRUNCATE events")
+}
+
+// It follows the hint of 53100.
+func TestPublishedTableIsDeletedFromSpentDisks(t *testing.T) {
+	d := startOnSmallDisks(t, 700, "--max-wal-mb=32")
+	d.RunEach("CREATE TABLE events (body text, id int PRIMARY KEY)", "ALTER TABLE events ALTER body SET STORAGE EXTERNAL",
+		"INSERT INTO events SELECT repeat(md5(g::text), 3000), g FROM generate_series(1, 1200) g",
+		"CREATE PUBLICATION p FOR TABLE events", "SELECT pg_create_logical_replication_slot('search', 'pgoutput')")
+	d.fill(44)
+	d.awaitRefusal("INSERT INTO orders VALUES (1)")
+	d.RunEach("BEGIN", "DELETE FROM events WHERE id <= 10")
+	testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0))).Want("t", "SELECT pg_table_size('sluice.feed_rows') < 20000")
+	d.Run("COMMIT")
+	for last := 20; last < 1200; last += 10 {
+		d.Run("DELETE FROM events WHERE id <= %d", last)
+	}
+	d.Run("VACUUM FULL events")
+	d.awaitCommit()
+}
+
+// The disk fills between two looks, as it does on a starved node.
+func TestSortsThatOutrunTheNodeCostNoHandover(t *testing.T) {
+	d := startOnSmallDisks(t, 30000, "--max-wal-mb=32")
+	d.Run("CREATE TABLE lines AS SELECT i AS id, repeat(md5(i::text), 30) AS label FROM generate_series(1, 200) i")
+	primary := d.Primary(t, 0)
+	direct := testcluster.Dial(t, d.SocketDSN(primary))
+	wait := d.Start(`SELECT sum(length(CASE WHEN n = 1 THEN pg_sleep(60)::text END || l || r))
+		FROM (SELECT a.label l, b.label r, row_number() OVER (ORDER BY a.id * b.id) n FROM lines a, lines b) sorted`)
+	direct.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	d.leave(primary.Name, 20)
+	_, err := wait()
+	testcluster.WantError(t, err, "53100")
+	if d.awaitCommit(); d.Primary(t, 0).Term != primary.Term {
+		t.Error("the primary has handed over")
+	}
+}
+
 // A large deletion's WAL takes the primary's last room first.
 func TestNoHandoverAmongSpentDisks(t *testing.T) {
 	d := startOnSmallDisks(t, 600, "--max-wal-mb=32")
@@ -125,10 +219,7 @@ func TestNoHandoverAmongSpentDisks(t *testing.T) {
 		testcluster.Check(t, exec.CommandContext(t.Context(), "fallocate", "-l", "350M", filepath.Join(d.NodeDir(member), "filler")).Run())
 		d.leave(member, 36)
 	}
-	testcluster.Eventually(t, "a refusal", func() bool {
-		_, err := d.Try("INSERT INTO orders VALUES (1)")
-		return testcluster.SQLState(err) == "53100"
-	})
+	d.awaitRefusal("INSERT INTO orders VALUES (1)")
 	primary := d.Primary(t, 0)
 	d.leave(primary.Name, 20)
 	testcluster.Eventually(t, "the primary to be nearly full", func() bool {

@@ -128,6 +128,9 @@ DECLARE
   old_row CONSTANT text := (SELECT CASE WHEN layout #>> '{Table, Identity}' = 'f' OR count(*) = 0 THEN 'OLD.*'
       ELSE format('CASE WHEN pg_catalog.record_image_ne(ROW(%s), ROW(%s)) THEN OLD.* END', string_agg('OLD.' || name, ', '), string_agg('NEW.' || name, ', ')) END
     FROM jsonb_array_elements(layout #> '{Table, Columns}') c, quote_ident(c ->> 'Name') name WHERE (c -> 'Key')::boolean);
+  -- Consumers get no more of a deleted row, and a deletion must take little room.
+  identity CONSTANT text := (SELECT format('ROW(%s)', string_agg(CASE WHEN (c -> 'Key')::boolean THEN 'OLD.' || quote_ident(c ->> 'Name') ELSE 'NULL::text' END, ', ' ORDER BY place))
+    FROM jsonb_array_elements(layout #> '{Table, Columns}') WITH ORDINALITY AS columns (c, place));
 BEGIN
   IF sluice.own_shard() = 0 THEN
     PERFORM pg_sluice.add_capture(target, id, 'TRUNCATE', NULL);
@@ -138,7 +141,7 @@ BEGIN
       ELSE format('pg_sluice.capture(%L::text%s, %s, %s, %s)', left(event, 1) || left(id, 16),
       (SELECT string_agg(format(' || (' || digit || ')::text', filter), '') FROM unnest(filters) filter), arguments,
       pg_sluice.claims(target, event, 'OLD'), pg_sluice.claims(target, event, 'NEW')) END)
-    FROM (VALUES ('INSERT', 'pg_sluice.passes(%L, NEW.*)', 'NULL, NEW.*'), ('DELETE', '2 * pg_sluice.passes(%L, OLD.*)', 'OLD.*, NULL'),
+    FROM (VALUES ('INSERT', 'pg_sluice.passes(%L, NEW.*)', 'NULL, NEW.*'), ('DELETE', '2 * pg_sluice.passes(%L, OLD.*)', identity || ', NULL'),
       ('UPDATE', '2 * pg_sluice.passes(%L, OLD.*) + pg_sluice.passes(%1$L, NEW.*)', old_row || ', NEW.*')) AS events (event, digit, arguments), pg_class
     WHERE oid = target AND relkind = 'r';
 END $$;

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -26,52 +27,26 @@ func (s *storage) Sorts() map[int]int64 {
 	return sizes
 }
 
-// effort is a process's time on a processor, and how far the WAL and the disk's contents have got.
-type effort struct {
-	time         time.Duration
-	logged, used int64
-}
-
-// isLong reports whether a writer has been at work since an earlier effort, while much was stored. Nothing says by whom.
-func (e effort) isLong(since effort) bool {
-	const longTime, much = 20 * time.Millisecond, 4 << 20
-	return e.time >= since.time+longTime && max(e.logged-since.logged, e.used-since.used) >= much
-}
-
-// WriterWatch finds the transactions that go on writing. Its zero value has seen none.
-type WriterWatch struct{ first map[writer]effort }
-
-// LongWriters returns a primary's backends whose transactions have gone on for long since w first saw them.
-func (s *Server) LongWriters(ctx context.Context, w *WriterWatch) (pids []int, err error) {
+// LookAtWriters measures a primary's writers, WAL and disk.
+func (s *Server) LookAtWriters(ctx context.Context) (look room.Look, err error) {
 	log := s.log.Load()
 	if log == nil {
-		return nil, nil
+		return look, nil
 	}
 	row, err := log.looker.query(ctx, log.term, listWriters)
 	if err != nil {
-		return nil, err
+		return look, err
 	}
 	end, err := wal.ParseLSN(row[0])
 	disk, diskErr := s.Disk()
-	if err = cmp.Or(err, diskErr); err != nil {
-		return nil, err
-	}
-	before := w.first
-	w.first = map[writer]effort{}
+	look = room.Look{Writers: map[room.Writer]time.Duration{}, Logged: uint64(end), Own: disk}
 	for field := range strings.FieldsSeq(row[1]) {
-		key, now := parseWriter(field), effort{logged: int64(end), used: int64(disk.Size - disk.Free)}
-		if now.time, err = processorTime(key.pid); err != nil {
-			continue
-		}
-		first, known := before[key]
-		if !known {
-			first = now
-		}
-		if w.first[key] = first; now.isLong(first) {
-			pids = append(pids, key.pid)
+		w := parseWriter(field)
+		if worked, err := processorTime(w.pid); err == nil {
+			look.Writers[room.Writer{PID: w.pid, Xid: w.xid}] = worked
 		}
 	}
-	return pids, nil
+	return look, cmp.Or(err, diskErr)
 }
 
 // DataBytes returns the size of the data directory with its WAL, and without.

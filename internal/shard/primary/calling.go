@@ -138,7 +138,7 @@ func (p *pipeline) queueWithLine(position int, s *shardwire.Statement) *core.Fai
 		p.noteStep()
 		backend.QueueOwn(callback.AttendSQL)
 		p.steps = append(p.steps, step(position))
-		if err := p.line.Host(s, p.context()); err != nil {
+		if err := p.line.Host(p.withinRoom(position, s), p.context()); err != nil {
 			return classify(err)
 		}
 		return nil

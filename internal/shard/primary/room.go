@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shard/room"
@@ -13,15 +14,20 @@ func (s *Service) StopSorts(pids []int) bool {
 	return s.stopForRoom(pids, func(*branch) bool { return true })
 }
 
-// StopWriters does the same, but spares those that only read, and those that free room with the steps that follow them.
-func (s *Service) StopWriters(pids []int) {
-	s.stopForRoom(pids, func(b *branch) bool {
-		all := b.Job.Statements
+// StopWriters does the same, but spares those that only read. Those that free room, and the steps that follow them, may be long.
+func (s *Service) StopWriters(v room.Verdict) {
+	s.stopForRoom(v.Ruinous, (*branch).writesNow)
+	s.stopForRoom(v.Long, func(b *branch) bool {
 		if b.noteFreeing(); b.frees {
-			return slices.ContainsFunc(all, b.takesRoom)
+			return slices.ContainsFunc(b.Job.Statements, b.takesRoom)
 		}
-		return slices.ContainsFunc(all, func(s shardwire.Statement) bool { return s.Changes() })
+		return b.writesNow()
 	})
+}
+
+// writesNow counts deferred triggers too.
+func (b *branch) writesNow() bool {
+	return b.Job.Settle || slices.ContainsFunc(b.Job.Statements, func(s shardwire.Statement) bool { return s.Changes() })
 }
 
 func (s *Service) stopForRoom(pids []int, applies func(*branch) bool) (stopped bool) {
@@ -33,7 +39,7 @@ func (s *Service) stopForRoom(pids []int, applies func(*branch) bool) (stopped b
 	defer t.unlock()
 	for _, pid := range pids {
 		b := t.byPID[pid]
-		if b != nil && b.job.executing != nil && b.job.pid == pid && b.Job.Statements != nil && b.Request.Role != "" && applies(b) {
+		if b != nil && b.job.executing != nil && b.job.pid == pid && b.pool == t.clients && applies(b) {
 			b.job.crowdedOut, stopped = true, true
 			b.job.executing.Interrupt()
 		}
@@ -59,9 +65,16 @@ func freesRoom(all []shardwire.Statement) bool {
 
 // addsData leaves out Sluice's own statements, which also accompany deletions.
 func addsData(s shardwire.Statement) bool {
-	return s.Options&shardwire.Privileged == 0 &&
-		(s.Options&shardwire.CopiesIn != 0 || room.Adds(s.SQL) || s.Effect == shardwire.RunsCode && s.Access.Writes != "" && room.Calls(s.SQL))
+	copies := s.Options&shardwire.CopiesIn != 0 || s.Nesting != nil && s.Nesting.Copies
+	return s.Options&shardwire.Privileged == 0 && s.Changes() && (copies || room.Adds(s.SQL) || codeWrites(s) && room.Calls(s.SQL))
 }
+
+func codeWrites(s shardwire.Statement) bool {
+	return s.Effect == shardwire.RunsCode && s.Access.Writes != ""
+}
+
+// isCalled reports whether stored code has asked for a statement, as a deletion's trigger may.
+func isCalled(s shardwire.Statement) bool { return s.Nesting != nil && s.Nesting.Caller != "" }
 
 // takesRoom also leaves out the steps that come with a deletion. A client's insert may share its Request too.
 func (b *branch) takesRoom(s shardwire.Statement) bool {
@@ -72,13 +85,26 @@ func (b *branch) takesRoom(s shardwire.Statement) bool {
 	return !mayBeStep || !freesRoom(b.Job.Statements)
 }
 
-// refusal runs in a statement's place, so that its transaction fails as for any other error.
-var refusal = shardwire.Statement{SQL: "SELECT 'sluice: no room'::pg_catalog.text::pg_catalog.int4", Options: shardwire.Once}
+// withinRoom returns a statement or, if that must not begin, one that fails. So its transaction fails as for any other error.
+func (p *pipeline) withinRoom(position int, s *shardwire.Statement) *shardwire.Statement {
+	if !p.lacksRoom(s) {
+		return s
+	}
+	p.refused = cmp.Or(p.refused, position+1)
+	refusal := &shardwire.Statement{SQL: "SELECT 'sluice: no room'::pg_catalog.text::pg_catalog.int4", Options: shardwire.Once}
+	if isCalled(*s) {
+		refusal.Nesting = &shardwire.Nesting{Caller: s.Nesting.Caller, Foreign: s.Nesting.Foreign}
+	}
+	return refusal
+}
 
-// lacksRoom reports whether a client's statement must not begin.
 func (p *pipeline) lacksRoom(s *shardwire.Statement) bool {
-	if p.t.room() != room.Spent || p.Request.Role == "" {
+	level := p.t.room()
+	switch {
+	case level < room.Spent, p.Request.Role == "", level == room.Spent && isCalled(*s):
 		return false
+	case level == room.Gone && !p.Job.ChangesSchema && s.Options&shardwire.Privileged == 0 && s.Changes() && codeWrites(*s) && room.Deletes(s.SQL):
+		return true
 	}
 	return p.takesRoom(*s) && (!p.Job.ChangesSchema || !room.Calls(s.SQL)) // the steps of DDL are calls too
 }
@@ -88,7 +114,7 @@ func (p *pipeline) blameRoom(current step, e *sqlerr.Error) {
 	const cancelled, noNumber = "57014", "22P02"
 	if e.Code == noNumber && p.refused > 0 && p.refused == int(current)+1 || e.Code == cancelled && p.isCrowdedOut() {
 		*e = *sqlerr.New("53100", "a disk of the shard is nearly full")
-		e.Hint = "Add space, or free some with DROP, TRUNCATE, or DELETE and VACUUM."
+		e.Hint = "Add space, or free some with DROP or TRUNCATE. DELETE goes on in small batches, and VACUUM FULL then gives that room back if the remaining rows fit."
 	}
 }
 

@@ -33,11 +33,13 @@ func (d Disk) Lasts() time.Duration {
 // Level says how much of a reserve is left.
 type Level int
 
-// At Short, large statements are stopped. At Spent, none that adds data may begin.
+// At Short, large writers are stopped, but for deletions. At Spent those are too, and no client may begin to add data.
+// At Gone no stored code may either, since many small deletions would otherwise fill the disk by their triggers.
 const (
 	Ample Level = iota
 	Short
 	Spent
+	Gone
 )
 
 // Level returns that of this disk alone.
@@ -47,14 +49,16 @@ func (d Disk) Level() Level {
 		return Ample
 	case d.Free >= d.Reserve()/2:
 		return Short
+	case d.Free >= d.Reserve()/4:
+		return Spent
 	}
-	return Spent
+	return Gone
 }
 
 // Judge returns a shard's level. Commits need only one standby. A primary
 // that alone is spent refuses nothing, since it hands over once it is nearly full.
 func Judge(primary Disk, standbys []Disk) Level {
-	best, told := Spent, false
+	best, told := Gone, false
 	for _, d := range standbys {
 		if d.Size > 0 {
 			best, told = min(best, d.Level()), true

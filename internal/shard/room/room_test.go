@@ -6,7 +6,7 @@ import (
 )
 
 func TestShardsLevel(t *testing.T) {
-	ample, short, spent := Disk{8 << 30, 1 << 30}, Disk{8 << 30, 100 << 20}, Disk{8 << 30, 40 << 20}
+	ample, short, spent := Disk{8 << 30, 1 << 30}, Disk{8 << 30, 100 << 20}, Disk{8 << 30, 60 << 20}
 	for _, c := range []struct {
 		primary  Disk
 		standbys []Disk
@@ -17,6 +17,7 @@ func TestShardsLevel(t *testing.T) {
 		{ample, []Disk{spent, {}}, Spent},
 		{spent, []Disk{ample, ample}, Short},
 		{spent, nil, Spent},
+		{spent, []Disk{{8 << 30, 30 << 20}, {}}, Gone},
 		{Disk{}, []Disk{{}, {}}, Ample},
 	} {
 		if got := Judge(c.primary, c.standbys); got != c.want {

@@ -14,7 +14,7 @@ func Adds(sql string) bool {
 	if beginsWith(sql, "explain") && !hasWord(sql, "analyze", "analyse") {
 		return false
 	}
-	nests := beginsWith(sql, "with", "explain")
+	nests := beginsWith(sql, "with", "explain", "select", "copy")
 	return nests && (hasWord(sql, "insert", "merge", "create", "into") || hasWord(sql, "update") && hasWord(sql, "set")) ||
 		hasWord(sql, "lo_creat", "lo_create", "lo_from_bytea", "lo_import", "lo_put", "lowrite")
 }
@@ -22,13 +22,13 @@ func Adds(sql string) bool {
 // Calls reports whether a statement stores only what its functions do.
 func Calls(sql string) bool { return beginsWith(sql, "select", "call", "do") }
 
-// Frees reports whether a statement gives room back.
-func Frees(sql string) bool {
-	if beginsWith(sql, "with", "delete") {
-		return hasWord(sql, "delete") && !Adds(sql)
-	}
-	return beginsWith(sql, "truncate", "drop") || beginsWith(sql, "vacuum") && !hasWord(sql, "full")
+// Deletes reports whether a statement's only purpose is to remove rows.
+func Deletes(sql string) bool {
+	return beginsWith(sql, "with", "delete") && hasWord(sql, "delete") && !Adds(sql)
 }
+
+// Frees reports whether a statement is meant to give room back. It may store much all the same.
+func Frees(sql string) bool { return Deletes(sql) || beginsWith(sql, "truncate", "drop", "vacuum") }
 
 func beginsWith(sql string, words ...string) bool {
 	first := sqltext.Scan(sql, 0)
