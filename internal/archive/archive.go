@@ -4,7 +4,7 @@
 //	archive.json             whose it is
 //	identity                 which of that cluster's it is
 //	latest                   the newest point
-//	points/TIME.WRITER       points, one to a line
+//	points/TIME.WRITER       points, one to a line; after the clock has gone back, eERA-TIME.WRITER
 //	shard-N/base/NAME        base backups
 //	shard-N/wal/NAME.WRITER  WAL segments, and each term's history and id
 //

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/wal"
@@ -18,12 +17,16 @@ const (
 	latestFile = "latest"
 	// nameTime sorts as the times do.
 	nameTime = "20060102T150405.000000000Z"
+	// nameEra comes before the time, in all eras but the first. It sorts after digits.
+	nameEra = "e%09d-"
 )
 
 // Point is a consistent state of the whole cluster.
 type Point struct {
 	// Time follows the start of every transaction in the point, and those acknowledged before it are in.
 	Time time.Time `json:"time"`
+	// Era goes up whenever the clock has gone back. Within one, times rise.
+	Era int `json:"era,omitzero"`
 	// Previous is the Time of the point before, by which a loss is noticed.
 	Previous time.Time `json:"previous,omitzero"`
 	// Tick is no lower than that of any commit in the point, and tells for how long the cluster had run.
@@ -41,6 +44,28 @@ type Place struct {
 func (p Point) line() []byte {
 	text, _ := json.Marshal(p)
 	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text)
+}
+
+// fileName sorts as points do. A file is named for its first attempt at a point, which may have failed.
+func fileName(era int, at time.Time) string {
+	if era == 0 {
+		return at.UTC().Format(nameTime)
+	}
+	return fmt.Sprintf(nameEra, era) + at.UTC().Format(nameTime)
+}
+
+func eraOf(file string) (era int) {
+	_, _ = fmt.Sscanf(file, nameEra, &era) // the first has no number
+	return era
+}
+
+// pointFiles lists pointsDir, which may have been lost.
+func (d Dir) pointFiles() ([]string, error) {
+	files, err := d.store().names(d.path(pointsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return files, err
 }
 
 // readPoints returns the sound points of a file in pointsDir.
@@ -83,7 +108,10 @@ type Publisher struct {
 	Span time.Duration
 
 	file  growing
+	era   int
 	began time.Time
+	// tried is the time of the last point that may be in the file.
+	tried time.Time
 	// lost says that the file has gone, perhaps with its directory.
 	lost bool
 }
@@ -91,7 +119,7 @@ type Publisher struct {
 // ErrOldBase is Publish's error for a point whose base backup may be removed at any moment.
 var ErrOldBase = errors.New("the point rests on an older base backup than the one before")
 
-// Publish adds a point, and returns the time under which it is found.
+// Publish adds a point, and returns its time as the archive has it.
 func (w *Publisher) Publish(p Point) (time.Time, error) {
 	if err := w.publish(&p); err != nil {
 		return time.Time{}, err
@@ -114,9 +142,8 @@ func (w *Publisher) publish(p *Point) error {
 		}
 	}
 	p.Time, p.Previous = p.Time.UTC(), latest.Time
-	// After a clock has gone back, a later time is the safe one: a restore then holds less.
-	if !p.Time.After(p.Previous) {
-		p.Time = p.Previous.Add(time.Microsecond)
+	if p.Era, err = w.eraFor(p.Time, latest); err != nil {
+		return err
 	}
 	if w.lost {
 		if err := w.Dir.store().prepare(w.Dir.path(pointsDir)); err != nil {
@@ -124,9 +151,11 @@ func (w *Publisher) publish(p *Point) error {
 		}
 		w.lost, w.began = false, time.Time{}
 	}
-	if p.Time.Sub(w.began) >= w.Span {
-		w.file, w.began = w.Dir.store().grow(w.Dir.path(pointsDir, unique(p.Time.Format(nameTime)))), p.Time
+	if p.Era != w.era || p.Time.Sub(w.began) >= w.Span {
+		w.file = w.Dir.store().grow(w.Dir.path(pointsDir, unique(fileName(p.Era, p.Time))))
+		w.era, w.began = p.Era, p.Time
 	}
+	w.tried = p.Time
 	if err := w.file.add(p.line()); err != nil {
 		// It is mended only for the next point, before which the caller makes sure that this is no bare mount point.
 		w.lost = errors.Is(err, fs.ErrNotExist)
@@ -135,54 +164,20 @@ func (w *Publisher) publish(p *Point) error {
 	return w.Dir.store().replace(w.Dir.path(latestFile), p.line())
 }
 
-// Find returns the last point at or before a moment, and refuses if a later such point may have been lost.
-func (d Dir) Find(moment time.Time) (Point, error) {
-	latest, noLatest := d.Latest()
-	points, err := d.pointsAround(moment)
-	if err != nil {
-		return Point{}, err
-	}
-	if noLatest == nil {
-		points = append(points, latest)
-	}
-	slices.SortFunc(points, func(a, b Point) int { return a.Time.Compare(b.Time) })
-	next := slices.IndexFunc(points, func(p Point) bool { return p.Time.After(moment) })
-	switch {
-	case next < 0 && noLatest != nil:
-		return Point{}, noLatest
-	case next < 0:
-		return points[len(points)-1], nil
-	case next == 0:
-		return Point{}, fmt.Errorf("the archive has no point at or before %s: the first in %s is at %s",
-			Stamp(moment), d.path(pointsDir), Stamp(points[0].Time))
-	case points[next].Previous.After(points[next-1].Time):
-		return Point{}, fmt.Errorf("the points between %s and %s are missing from %s, or damaged",
-			Stamp(points[next-1].Time), Stamp(points[next].Time), d.path(pointsDir))
-	}
-	return points[next-1], nil
-}
-
-// pointsAround reads files until it has a point on each side of a moment.
-// A file is named for its first attempt at a point, which may have failed.
-func (d Dir) pointsAround(moment time.Time) (points []Point, err error) {
-	files, err := d.store().names(d.path(pointsDir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	later, _ := slices.BinarySearch(files, moment.UTC().Add(1).Format(nameTime))
-	slices.Reverse(files[:later])
-	for side, names := range [][]string{files[:later], files[later:]} {
-		for _, name := range names {
-			found, err := d.readPoints(name)
-			if err != nil {
-				return nil, err
-			}
-			if points = append(points, found...); len(found) > 0 && found[0].Time.After(moment) == (side == 1) {
-				break
-			}
+// eraFor returns the era of a new point. Without a latest one, nothing says how far the times have got.
+func (w *Publisher) eraFor(at time.Time, latest Point) (int, error) {
+	era := max(latest.Era, w.era)
+	if latest.Time.IsZero() && w.tried.IsZero() {
+		files, err := w.Dir.pointFiles()
+		if len(files) > 0 {
+			era = eraOf(files[len(files)-1]) + 1
 		}
+		return era, err
 	}
-	return points, nil
+	if era == latest.Era && !at.After(latest.Time) || era == w.era && !at.After(w.tried) {
+		era++
+	}
+	return era, nil
 }
 
 // Stamp writes a time as `sluice restore --to` takes it.

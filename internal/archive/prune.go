@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -22,11 +21,12 @@ func (d Dir) Prune(now time.Time, tick timestamp.Timestamp, keep time.Duration) 
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	horizon := now.Add(-keep)
-	later, _ := slices.BinarySearch(files, horizon.UTC().Format(nameTime))
-	first := max(later-1, 0)
+	horizon, first := now.Add(-keep), len(files)-1
 	var oldest []Point
 	for ; first >= 0; first-- {
+		if files[first] >= fileName(eraOf(files[first]), horizon.Add(1)) {
+			continue
+		}
 		if oldest, err = d.readPoints(files[first]); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func wantFound(t *testing.T, d Dir, moment, want time.Duration) {
 }
 
 func TestAClockThatJumpsAheadRemovesNoPoint(t *testing.T) {
-	const keep, year = 3 * time.Hour, 365 * 24 * time.Hour
+	const keep = 3 * time.Hour
 	w := prepared(t)
 	for hour := range time.Duration(6) {
 		publish(t, w, pointAfter(hour*time.Hour))

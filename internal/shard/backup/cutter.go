@@ -91,7 +91,7 @@ func (c *Cutter) Progress() Progress {
 	return p
 }
 
-// note takes the time under which a point is found, and that at which it was taken. They differ after a clock has gone back.
+// note takes the time under which a point is found, and the same by a clock that does not jump.
 func (c *Cutter) note(latest, taken time.Time, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -102,6 +102,9 @@ func (c *Cutter) note(latest, taken time.Time, err error) {
 		c.progress.Problem = err.Error()
 	}
 }
+
+// steady returns a past time whose age no jump of the clock changes. One that lies ahead counts as that old.
+func steady(t time.Time) time.Time { return time.Now().Add(-time.Since(t).Abs()) }
 
 // Start begins to publish, until ctx ends.
 func (c *Cutter) Start(ctx context.Context) {
@@ -145,7 +148,7 @@ func (c *Cutter) identify() (string, error) {
 func (c *Cutter) publish(ctx context.Context, span time.Duration) {
 	if _, err := c.Own.Dir.Identify(c.Own.Label); err == nil {
 		point, _ := c.Own.Dir.Latest() // the first attempt at a point reports any failure
-		c.note(point.Time, point.Time, nil)
+		c.note(point.Time, steady(point.Time), nil)
 	}
 	publisher := archive.Publisher{Dir: c.Own.Dir, Span: span}
 	for pause := retryPause; alarm.Sleep(ctx, pause); {

@@ -85,6 +85,7 @@ type state struct {
 	// base is the newest that this WAL continues, and consistent a position at which its files are.
 	base             archive.Base
 	consistent       wal.LSN
+	based            time.Time // when it was taken, by a clock that does not jump
 	failure, noBases error
 }
 
@@ -276,7 +277,9 @@ func (s *Shipper) audit() error {
 func (s *Shipper) begin(at wal.LSN, base archive.Base) {
 	s.closeReader()
 	s.next, s.segment = at-at%wal.SegmentSize, nil
-	s.update(func(now *state) { *now = state{identity: s.identity, since: s.next, shipped: s.next, base: base} })
+	s.update(func(now *state) {
+		*now = state{identity: s.identity, since: s.next, shipped: s.next, base: base, based: steady(base.Taken)}
+	})
 }
 
 // read returns the verified WAL from next to the last record before end, or to the end of a segment.
@@ -329,7 +332,7 @@ func (s *Shipper) ship(ctx context.Context, data []byte) error {
 func (s *Shipper) keepBases(ctx context.Context) {
 	for pause := interval; ctx.Err() == nil; {
 		now, changed := s.current()
-		if now.since == 0 || now.failure != nil || now.base.Checked && time.Since(now.base.Taken) < s.Keep/basesPerKeep {
+		if now.since == 0 || now.failure != nil || now.base.Checked && time.Since(now.based) < s.Keep/basesPerKeep {
 			select {
 			case <-changed:
 			case <-ctx.Done():
@@ -349,6 +352,7 @@ func (s *Shipper) keepBases(ctx context.Context) {
 }
 
 func (s *Shipper) renewBase(ctx context.Context) error {
+	began := time.Now()
 	if err := s.Postgres.Checkpoint(ctx); err != nil {
 		return err
 	}
@@ -366,8 +370,8 @@ func (s *Shipper) renewBase(ctx context.Context) error {
 			err = errors.New("it begins before the WAL in the archive")
 			return
 		}
-		now.base, now.consistent, now.noBases = base, consistent, nil
-		slog.Info("base backup archived", "name", base.Name, "took", time.Since(base.Taken).Round(time.Second))
+		now.base, now.based, now.consistent, now.noBases = base, began, consistent, nil
+		slog.Info("base backup archived", "name", base.Name, "took", time.Since(began).Round(time.Second))
 	})
 	return err
 }
