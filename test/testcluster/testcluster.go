@@ -157,7 +157,7 @@ func Prepare(options Options) (*Cluster, error) {
 // Close stops the cluster, and deletes it unless keep is set.
 func (c *Cluster) Close(keep bool) error {
 	defer c.releasePorts()
-	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races())
+	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races(), c.panics())
 	if keep {
 		fmt.Fprintln(os.Stderr, "the cluster's logs and data are in", c.Dir)
 		return err

@@ -132,7 +132,11 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	}
 	if h.OutsideFaults = injector == nil; injector != nil {
 		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
-		h.FalseAlarms = injector.FalseAlarms
+		panics, err := injector.Cluster.Panics()
+		if err != nil {
+			return err
+		}
+		h.FalseAlarms, h.Crashes = injector.FalseAlarms, append(h.Crashes, panics...)
 	}
 	if o.restores > 0 {
 		if err := injector.Cluster.Down(); err != nil {

@@ -69,7 +69,7 @@ var Promises = []struct {
 	{Serial, "of two serializable transactions that each miss the other's row, at most one commits"},
 	{Dropped, "trouble elsewhere never drops or hangs a client's connection"},
 	{StrayError, "clients get only the errors that they are told to expect"},
-	{Recovery, "no node stops unasked, and all of it recovers once the faults end"},
+	{Recovery, "no node panics or stops unasked, and all of it recovers once the faults end"},
 	{FalseAlarm, "no sound member is called damaged"},
 }
 

@@ -49,7 +49,7 @@ type History struct {
 	Restores []Restore `json:"restores"`
 	// OutsideFaults says that others may have injected faults that are not in Faults.
 	OutsideFaults bool `json:"outside_faults"`
-	// Crashes describes nodes that stopped unasked, and Stuck what did not recover after the faults ended.
+	// Crashes describes nodes that panicked or stopped unasked, and Stuck what did not recover after the faults ended.
 	Crashes []string `json:"crashes"`
 	Stuck   []string `json:"stuck"`
 	// FalseAlarms describes members that called themselves damaged, although no fault had harmed them.
