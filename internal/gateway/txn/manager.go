@@ -37,6 +37,8 @@ type Manager struct {
 	deadlocks, orderedAttempts                 atomic.Int64
 
 	silentRetries, restartsSent byLabel
+	// lingering counts the stalled readers that keep their backends.
+	lingering atomic.Int32
 
 	board board
 }

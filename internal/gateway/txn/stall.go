@@ -19,8 +19,10 @@ const (
 	longBacklog = 1 << 30
 	// idleAfter is how long a client may think before its cursors are fetched ahead.
 	idleAfter = 100 * time.Millisecond
-	// stalledLimit is how long a stalled reader keeps its backends when its results cannot be buffered.
+	// When their results cannot be buffered, only maxLingering stalled readers keep their backends for longer than stalledLimit.
+	// That leaves most of a shard's long transfers to those who read.
 	stalledLimit = 10 * time.Second
+	maxLingering = 8
 )
 
 var errStalled = sqlerr.New("53400", "the client stopped reading a result that is too large to buffer")
@@ -35,19 +37,37 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 			r.results[i].lent = nil // left to the collector, since the caller may still be using it
 		}
 	}
+	budget, lingers := t.manager.config.Budget, false
+	defer func() {
+		if lingers {
+			t.manager.lingering.Add(-1)
+		}
+	}()
 	for began := time.Now(); len(t.active) > 0; {
 		stalled, pause := time.Since(began), stalledAfter/8
-		switch scarce := t.manager.config.Budget.Scarce(); {
-		case scarce && stalled > stalledLimit:
-			t.active[0].fail(errStalled)
-			continue
-		case !scarce && t.drainSome(t.backlogLimit(stalled)):
-			pause = 0
+		// Fetching ahead stops well before the level at which new transactions wait.
+		if budget.Ample() {
+			if t.drainSome(t.backlogLimit(stalled)) {
+				pause = 0
+			}
+		} else if stalled > stalledLimit {
+			if lingers = lingers || t.manager.admitLingerer(); !lingers || budget.Scarce() {
+				t.active[0].fail(errStalled)
+				continue
+			}
 		}
 		if t.resumes(resumed, pause) {
 			return
 		}
 	}
+}
+
+func (m *Manager) admitLingerer() bool {
+	if m.lingering.Add(1) > maxLingering {
+		m.lingering.Add(-1)
+		return false
+	}
+	return true
 }
 
 // Idle says that the session is about to wait for its client, and will call only Interrupt before Resume.
