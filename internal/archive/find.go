@@ -75,17 +75,17 @@ type search struct {
 	moment      time.Time
 	first, last Point
 	best        *step
-	// broken is a step between eras whose lost points may have had the moment.
+	// broken is a step whose lost points may have had the moment.
 	broken *step
 }
 
 func (s *search) consider(c step) {
-	if c.changesEra() && c.skipsPoints() && (s.moment.Before(c.to.Time) || s.moment.Before(c.to.Previous)) {
+	since := s.moment.Sub(c.from.Time)
+	passes := since >= 0 && (c.to == nil || c.to.Time.After(s.moment) || since == 0 || c.changesEra() && since < c.ran())
+	if c.skipsPoints() && (passes || c.changesEra() && (c.to.Time.After(s.moment) || s.moment.Sub(c.to.Previous) <= c.ran())) {
 		s.broken = &c
 	}
-	since := s.moment.Sub(c.from.Time)
-	passes := c.to == nil || c.to.Time.After(s.moment) || since == 0 || c.changesEra() && since < c.ran()
-	if since >= 0 && passes && (s.best == nil || s.isBetter(c, *s.best)) {
+	if passes && (s.best == nil || s.isBetter(c, *s.best)) {
 		s.best = &c
 	}
 }

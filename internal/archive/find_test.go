@@ -37,7 +37,8 @@ func TestAClockThatWasWrongHidesNoLaterPoint(t *testing.T) {
 		off := rapid.MapOfN(rapid.IntRange(0, count-2), rapid.SampledFrom([]time.Duration{year, -year, 310 * time.Second, -320 * time.Second}), 1, 5).Draw(t, "off")
 		points := wrongFor(t, w, count, off)
 		files, _ := filepath.Glob(w.Dir.path(pointsDir, "*"))
-		lost := rapid.SliceOfNDistinct(rapid.SampledFrom(files), 0, 1, rapid.ID).Draw(t, "lost")
+		// The loss of the first file cannot be told from its expiry.
+		lost := rapid.SliceOfNDistinct(rapid.SampledFrom(files[1:]), 0, 1, rapid.ID).Draw(t, "lost")
 		for _, file := range lost {
 			check(t, os.Remove(file))
 		}
