@@ -31,6 +31,7 @@ a new secret and no archive of its own. The old cluster and its archive are not 
 	flags.IntVar(&o.Spec.Port, "port", 0, "the first gateway's port; the cluster's other ports follow it (default 6543)")
 	flags.IntVar(&o.Spec.Replicas, "replicas", 0, "the members of each shard: 3, or 1 for no redundancy (default: as in the old cluster)")
 	flags.IntVar(&o.Spec.Gateways, "gateways", 0, "the number of gateways (default 2)")
+	flags.DurationVar(&o.Patience, "store-patience", 10*time.Minute, "how long to repeat a read that an object store fails")
 	postgresBinFlag(flags, &o.Spec.PostgresBin)
 	forShards, forGateways := shardTuning(new(shard.Config)), gatewayTuning(new(gateway.Config))
 	flags.AddFlagSet(forShards)

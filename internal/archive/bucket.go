@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -67,6 +68,8 @@ func completeURL(text string) (string, error) {
 type bucket struct {
 	name   string
 	client func() (*minio.Client, error)
+	// patience is nil unless its requests are to outlast an outage.
+	patience *patience
 }
 
 // buckets has one for each Dir, which keeps its connections.
@@ -108,19 +111,21 @@ func connect(d Dir) (*minio.Client, error) {
 type request func(ctx context.Context, client *minio.Client, key string) error
 
 func (b *bucket) do(verb, path string, work request) error {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTime)
-	defer cancel()
-	return b.doWithin(ctx, verb, path, work)
+	return b.doUntimed(verb, path, func(ctx context.Context, client *minio.Client, key string) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTime)
+		defer cancel()
+		return work(ctx, client, key)
+	})
 }
 
-func (b *bucket) doWithin(ctx context.Context, verb, path string, work request) error {
+func (b *bucket) doUntimed(verb, path string, work request) error {
 	client, err := b.client()
 	if err != nil {
 		return err
 	}
 	key, err := url.PathUnescape(strings.TrimPrefix(path, bucketScheme+b.name+"/"))
 	if err == nil {
-		err = work(ctx, client, key)
+		err = b.patience.try(path, func(ctx context.Context) error { return work(ctx, client, key) })
 	}
 	if err == nil {
 		return nil
@@ -136,10 +141,27 @@ func (b *bucket) doWithin(ctx context.Context, verb, path string, work request) 
 
 func (b *bucket) prepare(...string) error { return nil }
 
+// create looks before and after it writes, since some stores refuse the condition, and others ignore it.
+// There, two writers can both succeed if one's requests all fall between the other's first two.
 func (b *bucket) create(path string, data []byte) error {
+	exists := &fs.PathError{Op: "write", Path: path, Err: fs.ErrExist}
+	if err := b.find(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, exists)
+	}
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return b.put(path, data, options)
+	err := b.put(path, data, options)
+	if answer, _ := errors.AsType[minio.ErrorResponse](err); answer.StatusCode == http.StatusNotImplemented || answer.Code == minio.NotImplemented {
+		err = b.replace(path, data)
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := b.read(path)
+	if err == nil && !bytes.Equal(stored, data) {
+		return exists
+	}
+	return err
 }
 
 func (b *bucket) replace(path string, data []byte) error {
@@ -174,7 +196,7 @@ func (b *bucket) write(path string, size int64, fill func(io.Writer) error) erro
 	if err := checkRoom(path, size, largestPart*maxParts); err != nil {
 		return err
 	}
-	return b.doWithin(context.Background(), "write", path, func(ctx context.Context, client *minio.Client, key string) error {
+	return b.doUntimed("write", path, func(ctx context.Context, client *minio.Client, key string) error {
 		return pipe(fill, func(content io.Reader) error {
 			_, err := client.PutObject(ctx, b.name, key, content, -1, minio.PutObjectOptions{PartSize: uploadPart(size), SendContentMd5: true})
 			return err

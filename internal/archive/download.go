@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
+
+var errOtherRange = errors.New("the store sent another range")
 
 // download reads an object. If a connection fails after it has brought some bytes, the next goes on from there.
 type download struct {
@@ -18,10 +21,12 @@ type download struct {
 	body   io.ReadCloser
 	// began is the offset at which body did.
 	began, offset int64
+	// moved is when the last connection that brought any bytes failed.
+	moved time.Time
 }
 
 func (b *bucket) open(path string) (io.ReadCloser, error) {
-	d := &download{bucket: b, path: path}
+	d := &download{bucket: b, path: path, moved: time.Now()}
 	if err := d.request(); err != nil {
 		return nil, err
 	}
@@ -35,13 +40,13 @@ func (d *download) request() error {
 			return err
 		}
 	}
-	return d.bucket.doWithin(context.Background(), "read", d.path, func(ctx context.Context, client *minio.Client, key string) error {
+	return d.bucket.doUntimed("read", d.path, func(ctx context.Context, client *minio.Client, key string) error {
 		body, info, header, err := minio.Core{Client: client}.GetObject(ctx, d.bucket.name, key, options)
 		if err != nil {
 			return err
 		}
 		if d.offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", d.offset)) {
-			return errors.Join(errors.New("the store sent another range"), body.Close())
+			return errors.Join(errOtherRange, body.Close())
 		}
 		d.body, d.etag = body, info.ETag
 		return nil
@@ -51,7 +56,12 @@ func (d *download) request() error {
 func (d *download) Read(p []byte) (int, error) {
 	n, err := d.body.Read(p)
 	d.offset += int64(n)
-	if err == nil || errors.Is(err, io.EOF) || d.offset == d.began {
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		return n, err
+	case d.offset > d.began:
+		d.moved = time.Now()
+	case !d.bucket.patience.waits(d.path, err, d.moved):
 		return n, err
 	}
 	_ = d.body.Close()

@@ -33,6 +33,8 @@ type pagedStore struct {
 	pages, failingPage int
 	// breaks has how many bytes each of the next downloads gets.
 	breaks []int
+	// before may answer a request in the store's place.
+	before func(http.ResponseWriter, *http.Request) (answered bool)
 }
 
 const walKeys = "a/shard-0/wal/"
@@ -67,6 +69,7 @@ func (s *pagedStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.Lock()
 	defer s.Unlock()
 	switch key, query := strings.TrimPrefix(r.URL.Path, "/backups/"), r.URL.Query(); {
+	case s.before != nil && s.before(w, r):
 	case query.Has("list-type"):
 		s.list(w, query.Get("prefix"), cmp.Or(query.Get("continuation-token"), query.Get("start-after")))
 	case r.Method == http.MethodDelete:

@@ -63,7 +63,7 @@ func (disk) walk(dir, after string, visit visitor) error {
 
 // walk has no limit as a whole. Each request fails after silenceLimit.
 func (b *bucket) walk(dir, after string, visit visitor) error {
-	return b.doWithin(context.Background(), "list", dir, func(_ context.Context, client *minio.Client, key string) error {
+	return b.doUntimed("list", dir, func(_ context.Context, client *minio.Client, key string) error {
 		prefix, start, token := key+"/", after, ""
 		for {
 			startKey := ""

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -26,6 +27,8 @@ type stalling struct {
 	armed atomic.Value
 	// forGood keeps a download from being resumed.
 	forGood atomic.Bool
+	// cuts is how many of the next reads of WAL lose their connections.
+	cuts atomic.Int32
 }
 
 // silence is a body that never goes on.
@@ -47,6 +50,12 @@ func stallBefore(t *testing.T, store *objectStore) *stalling {
 		sent, silent := r.ContentLength/2, strikes(r.Request, http.MethodGet)
 		if r.StatusCode == http.StatusPartialContent && s.forGood.Load() {
 			sent, silent = 0, true
+		}
+		if r.Request.Method == http.MethodGet && strings.Contains(r.Request.URL.Path, "/wal/") && s.cuts.Add(-1) >= 0 {
+			r.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(r.Body, sent), iotest.ErrReader(io.ErrUnexpectedEOF)), r.Body}
 		}
 		if silent {
 			r.Body = struct {
@@ -89,6 +98,7 @@ func TestAStalledDownloadEndsARestore(t *testing.T) {
 	testcluster.Check(t, c.Down())
 	store.armed.Store(http.MethodGet)
 	store.forGood.Store(true)
+	t.Setenv("SLUICE_STORE_PATIENCE", "10s")
 	c.wantRefusal(t, "latest", "/base/")
 }
 
@@ -101,6 +111,19 @@ func TestARestoreResumesADownloadThatStalledOnce(t *testing.T) {
 	c.wantRestored(t, point, "100", countNotes)
 	if store.armed.Load() != "" {
 		t.Error("no download has stalled")
+	}
+}
+
+func TestARestoreOutlastsDroppedConnections(t *testing.T) {
+	store := stallBefore(t, startObjectStore(t))
+	c := startAt(t, store.url, 1, 1)
+	c.Session(t, 0).RunEach(createNotes, addNotes)
+	point := c.awaitPoint(t)
+	testcluster.Check(t, c.Down())
+	store.cuts.Store(5)
+	c.wantRestored(t, point, "100", countNotes)
+	if store.cuts.Load() >= 0 {
+		t.Error("not all connections were dropped")
 	}
 }
 

@@ -42,6 +42,8 @@ var Latest = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 type Options struct {
 	Archive archive.Dir
 	Moment  time.Time
+	// Patience is for how long an object store may fail a read, once the restore has begun.
+	Patience time.Duration
 	// Dir must be empty or missing.
 	Dir string
 	// Spec describes the new cluster. Its number of shards is the archive's, and so by default is that of members.
@@ -72,17 +74,18 @@ func Run(ctx context.Context, o Options) (*local.Cluster, time.Time, error) {
 		if install.Version != label.Postgres {
 			return fmt.Errorf("the archive is of PostgreSQL %d, but %s is PostgreSQL %d: set --pg-bin", label.Postgres, install.Bin, install.Version)
 		}
-		return (&job{archive: o.Archive, point: point, cluster: c, install: install}).run(ctx)
+		return (&job{archive: o.Archive, patience: o.Patience, point: point, cluster: c, install: install}).run(ctx)
 	})
 	return cluster, point.Time, err
 }
 
 // job is one restore.
 type job struct {
-	archive archive.Dir
-	point   archive.Point
-	cluster *local.Cluster
-	install postgres.Install
+	archive  archive.Dir
+	patience time.Duration
+	point    archive.Point
+	cluster  *local.Cluster
+	install  postgres.Install
 }
 
 func (j *job) run(ctx context.Context) error {

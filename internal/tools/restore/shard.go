@@ -52,7 +52,7 @@ func (s *shard) close() {
 
 // recover brings a shard's first member to its place in the point.
 func (j *job) recover(ctx context.Context, number int, s *shard) error {
-	part, place := j.archive.Shard(number), j.point.Shards[number]
+	part, place := j.archive.Shard(number).Patient(ctx, j.patience), j.point.Shards[number]
 	term, err := part.Term(place.Timeline)
 	if err != nil {
 		return fmt.Errorf("read a timeline's history: %w", err)
