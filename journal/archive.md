@@ -60,7 +60,7 @@ An id from after the cut has no row, and a lookup would fence it and say `aborte
 ## What went wrong
 
 - A shard of one knows its log is durable only as far as some commit has asked. The first test lost a segment to the checkpoints of its own first base backup. The shipper now syncs when no point has asked.
-- A time that is behind the latest point's is moved up, for clocks that go back. That would have relabelled the old point of a paused and deposed primary as the newest. Positions are now compared first.
+- A time that is behind the latest point's is moved up, for clocks that go back. That would have relabelled the old point of a paused and deposed primary as the newest. Positions are now compared first, and [times are no longer moved](bugs/clock-jump-hides-restore-points.md).
 - With the pause taken out, restores to random moments still passed, since shards answer within a millisecond of each other. `TestNoCutFollowsALaterCommit` fails on that.
 
 ## Figures

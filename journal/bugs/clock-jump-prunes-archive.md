@@ -8,6 +8,6 @@ A model that read the code suspected it. It was shown in a test of the package, 
 
 A sibling: after a clock has gone back, a point is stored under a later time than it was taken at, but `status` named the earlier. A restore to that gave an older point. It now names the stored time.
 
-**Cost.** A cluster that is often stopped keeps more. Times in the archive still never go back. So after a clock was far ahead, later points can be told apart only by the times that `status` gave, until a new archive is begun.
+**Cost.** A cluster that is often stopped keeps more. Points have since been given [their true times](clock-jump-hides-restore-points.md).
 
 **Test.** `TestAClockThatJumpsAheadRemovesNoPoint` in `internal/archive`.

@@ -10,6 +10,6 @@
 
 **Cost.** A `DELETE` can get 53100 if an insert was sent with it.
 
-**What is left.** A user's function that writes only large objects is not refused, though it is stopped as any long writer is, unless its transaction has deleted. A deletion whose WAL outruns the checkpoints can still fill the disk, which costs a failover.
+**What is left.** A user's function that writes only large objects is not refused, though it is stopped as any long writer is. Deletions are now [stopped by what they take](audited-delete-fills-disks.md).
 
 **Tests.** `TestSpentDisksTakeOnlyWhatFreesThem`, `TestNoHandoverAmongSpentDisks`.
