@@ -64,7 +64,7 @@ func (c archived) tryRestore(t *testing.T, to string, replicas int) (dir, output
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
 	defer cancel()
 	restore := exec.CommandContext(ctx, c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
-		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB")
+		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB", "--store-patience=25s")
 	restore.Env = append(os.Environ(), "PGCHANNELBINDING=require") // which is meant for psql
 	out, err := restore.CombinedOutput()
 	return dir, string(out), err

@@ -98,7 +98,6 @@ func TestAStalledDownloadEndsARestore(t *testing.T) {
 	testcluster.Check(t, c.Down())
 	store.armed.Store(http.MethodGet)
 	store.forGood.Store(true)
-	t.Setenv("SLUICE_STORE_PATIENCE", "10s")
 	c.wantRefusal(t, "latest", "/base/")
 }
 
