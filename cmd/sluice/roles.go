@@ -155,6 +155,7 @@ func gatewayTuning(c *gateway.Config) *pflag.FlagSet {
 	flags.Var((*filePath)(&c.TLSCert), "tls-cert", "the PEM certificate that clients see (default: a self-signed one)")
 	flags.Var((*filePath)(&c.TLSKey), "tls-key", "the PEM key of --tls-cert")
 	flags.BoolVar(&c.RequireTLS, "require-tls", false, "refuse clients that do not encrypt")
+	flags.BoolVar(&c.GreetingID, "greeting-id", false, "tell clients their first transaction id at the login; only if none comes through a pooler")
 	flags.IPNetSliceVar(&c.Proxies, "proxies", nil, "the networks of load balancers that send the PROXY protocol, such as 10.0.0.0/24")
 	flags.IntVar(&c.MaxSessions, "max-sessions", 0, "the most clients of one gateway (default 50000)")
 	flags.IntVar(&c.Limits.Statements, "max-prepared-statements", 0, "the most prepared statements of one session (default 20000)")

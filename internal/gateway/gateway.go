@@ -48,6 +48,10 @@ type Config struct {
 	TLSCert, TLSKey string
 	// RequireTLS refuses clients that do not encrypt.
 	RequireTLS bool
+	// GreetingID puts the first transaction's id into the greeting of clients that do not say otherwise. It saves them
+	// a round trip. It is off because a pooler repeats one greeting to all its clients: see
+	// journal/bugs/pooler-gives-anothers-id.md. Turn it on if no client comes through one.
+	GreetingID bool
 	// Proxies are the networks of load balancers that speak the PROXY protocol.
 	Proxies []net.IPNet
 
@@ -156,7 +160,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,
-		Limits: cfg.Limits, SlotLag: cfg.SlotLag, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
+		GreetingID: cfg.GreetingID, Limits: cfg.Limits, SlotLag: cfg.SlotLag, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err != nil {
 		return unlessStopped(ctx, err)

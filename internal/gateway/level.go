@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
@@ -19,6 +20,7 @@ import (
 func enter(ctx context.Context, nodes *topology.Client, self topology.Gateway) (level topology.Level, err error) {
 	known, err := nodes.Await(ctx)
 	if err == nil {
+		notable.SetCluster(known.Cluster)
 		err = known.Level.Admit()
 	}
 	if err == nil {

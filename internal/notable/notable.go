@@ -7,15 +7,25 @@ package notable
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
+
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // Each kind of event may log a burst of lines, and then so many a second.
 const burst, perSecond = 500, 1
+
+// tag is that of the cluster to which this process, and so its log, belongs.
+var tag atomic.Uint32
+
+// SetCluster has the log spell ids as that cluster's clients see them.
+func SetCluster(c txid.Cluster) { tag.Store(c.Tag) }
+
+// Format returns an id as the log spells it.
+func Format(id txid.ID) string { return txid.Cluster{Tag: tag.Load()}.Format(id) }
 
 // Event is one kind of event. It is safe for concurrent use.
 type Event struct {
@@ -31,7 +41,7 @@ func New(level slog.Level, message string) *Event {
 }
 
 // Log records that the event happened to a transaction. args are as for slog.
-func (e *Event) Log(transaction fmt.Stringer, args ...any) {
+func (e *Event) Log(transaction txid.ID, args ...any) {
 	ctx := context.Background()
 	if !slog.Default().Enabled(ctx, e.level) {
 		return
@@ -40,7 +50,7 @@ func (e *Event) Log(transaction fmt.Stringer, args ...any) {
 		e.skipped.Add(1)
 		return
 	}
-	args = append([]any{"transaction", transaction.String()}, args...)
+	args = append([]any{"transaction", Format(transaction)}, args...)
 	if n := e.skipped.Swap(0); n > 0 {
 		args = append(args, "skipped", n)
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -166,6 +167,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	if err != nil {
 		return err
 	}
+	notable.SetCluster(layout.Cluster)
 	if n.Shard < 0 || n.Shard > len(layout.Shards) {
 		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d, and a split would add shard %d", n.Shard, len(layout.Shards)-1, len(layout.Shards))
 	}

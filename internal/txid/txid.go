@@ -4,7 +4,7 @@
 // expires, so a session may renew it while idle and an id that a pipelining
 // client predicted before the renewal still finds the same outcome.
 //
-// A session's keys form a series. Its name is 87 bits, all but one random, which makes it unique in the
+// A session's keys form a series. Its name is 87 random bits, which makes it unique in the
 // cluster. 31 of them are the session's pid, which others can see, and the rest are its secret.
 package txid
 
@@ -27,8 +27,6 @@ const (
 	numberMask = 1<<numberBits - 1
 	// unlisted is the first number of the half of a series that clients are never told.
 	unlisted = 1 << (numberBits - 1)
-	// poolerBit is set in the pid of a session whose client may be a pooler.
-	poolerBit = 1
 	// sessionDigits is the width of Key.Session in the text form.
 	sessionDigits = 16
 )
@@ -51,14 +49,6 @@ func NewSeries() Key {
 
 // PID returns the pid that clients know k's session by.
 func (k Key) PID() uint32 { return uint32(k.Session) & math.MaxInt32 }
-
-// GreetingPooler returns k with a pid that says whether the session's client may be a pooler.
-func (k Key) GreetingPooler(may bool) Key {
-	if k.Session &^= poolerBit; may {
-		k.Session |= poolerBit
-	}
-	return k
-}
 
 // Unlisted returns the nth key of k's series for transactions that use up no id.
 func (k Key) Unlisted(n uint64) Key {
@@ -92,16 +82,11 @@ func (id ID) Renewal() (renewal ID, ok bool) {
 	return ID{id.Unlisted(unlisted - 1 - number), id.Issued}, number < unlisted
 }
 
-// MayBeShared reports whether id was in the greeting of a client that may be a pooler.
-func (id ID) MayBeShared() bool { return id.Session&poolerBit != 0 && id.Seq&numberMask == 1 }
+// Append appends the text form of id to b: when it was issued, its series, and its number. Clients get that of Cluster.
+func (id ID) Append(b []byte) []byte { return Cluster{}.Append(b, id) }
 
-// Sharing returns the id under which a session commits the fact that a pooler shares its first id.
-// That is the renewal of number 0, which no transaction has.
-func (id ID) Sharing() ID { return ID{id.Unlisted(unlisted - 1), id.Issued} }
-
-// Append appends the text form of id to b: when it was issued, its series, and its number.
-func (id ID) Append(b []byte) []byte {
-	b = append(strconv.AppendUint(b, uint64(id.Issued), 16), '-')
+func (id ID) appendKey(b []byte) []byte {
+	b = append(b, '-')
 	if secret := id.Seq >> numberBits; secret != 0 {
 		b = strconv.AppendUint(b, secret, 16)
 		for shift := 60; shift > 0 && id.Session>>shift == 0; shift -= 4 {
@@ -116,17 +101,22 @@ func (id ID) String() string { return string(id.Append(nil)) }
 
 func (a Attempt) String() string { return fmt.Sprintf("%s/%d", a.ID, a.N) }
 
-// Parse reads the text form of an id.
+// Parse reads the text form of an id, of whichever cluster.
 func Parse(s string) (ID, error) {
+	id, _, err := parse(s)
+	return id, err
+}
+
+func parse(s string) (id ID, tag uint32, err error) {
 	if parts := strings.Split(s, "-"); len(parts) == 3 {
 		cut := max(0, len(parts[1])-sessionDigits)
-		issued, err1 := strconv.ParseUint(parts[0], 16, 32)
+		issued, err1 := strconv.ParseUint(parts[0], 16, 64)
 		secret, err2 := strconv.ParseUint("0"+parts[1][:cut], 16, 63-numberBits)
 		session, err3 := strconv.ParseUint(parts[1][cut:], 16, 64)
 		number, err4 := strconv.ParseUint(parts[2], 10, numberBits)
 		if err1 == nil && err2 == nil && err3 == nil && err4 == nil {
-			return ID{Key{session, secret<<numberBits | number}, uint32(issued)}, nil
+			return ID{Key{session, secret<<numberBits | number}, uint32(issued)}, uint32(issued >> 32), nil
 		}
 	}
-	return ID{}, fmt.Errorf("%q is not a transaction id", s)
+	return ID{}, 0, fmt.Errorf("%q is not a transaction id", s)
 }

@@ -39,3 +39,17 @@ func TestSeriesAreRandom(t *testing.T) {
 		t.Errorf("only these bits vary: %x", varied)
 	}
 }
+
+func TestAClusterKnowsItsIDs(t *testing.T) {
+	id, fresh, older := ID{Key{5, 17}, 0x2f}, Cluster{Tag: 0xa}, Cluster{Tag: 0xfffffffb, Older: true}
+	for text, owner := range map[string]Cluster{"a0000002f-5-17": fresh, "fffffffb0000002f-5-17": older, "2f-5-17": older, "c0000002f-5-17": {}} {
+		for _, c := range []Cluster{fresh, older} {
+			if got, own, err := c.Parse(text); got != id || own != (c == owner) || err != nil {
+				t.Errorf("%+v reads %s as %v, %v, %v", c, text, got, own, err)
+			}
+		}
+	}
+	if got := fresh.Format(id); got != "a0000002f-5-17" {
+		t.Errorf("it is written %s", got)
+	}
+}

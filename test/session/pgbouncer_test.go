@@ -6,8 +6,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/test/ports"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -28,6 +33,7 @@ listen_addr = 127.0.0.1
 listen_port = %d
 unix_socket_dir =
 auth_type = any
+ignore_startup_parameters = extra_float_digits
 default_pool_size = 1
 `, u.Hostname(), u.Port(), password, port), 0o600))
 	pooler := command(t, program, "-q", file)
@@ -44,50 +50,64 @@ default_pool_size = 1
 	return u.String()
 }
 
-func TestAnIDThatPgBouncerHasSharedGetsNoOutcome(t *testing.T) {
-	direct := connect(t, 1)
-	refused := func(t *testing.T, id string) {
-		t.Helper()
-		lookup := "select sluice.transaction_outcome('" + id + "')"
-		testcluster.Eventually(t, "the mark", func() bool { _, _, err := direct.Rows(lookup); return err != nil })
-		direct.Fails("55000", lookup)
+// Other clusters of the tests have --greeting-id.
+func TestAGreetingHasNoIDByDefault(t *testing.T) {
+	c := testcluster.New(t, testcluster.Options{Shards: 1, Gateways: 1})
+	c.Env = slices.DeleteFunc(c.Env, func(v string) bool { return strings.HasPrefix(v, "SLUICE_GREETING_ID=") })
+	c.Heal(t)
+	direct := c.Session(t, 0)
+	direct.Run("create table accounts (id bigint, balance bigint)")
+
+	t.Run("the first answer brings it", func(t *testing.T) {
+		s := c.Session(t, 0)
+		if s.ID() != "" {
+			t.Fatalf("the greeting has the id %s", s.ID())
+		}
+		s.Want("off", "show sluice.greeting_id")
+		s.Want(s.ID(), "select sluice.transaction_id()")
+	})
+	t.Run("a client asks", func(t *testing.T) {
+		for _, ask := range []string{"sluice.greeting_id=on", "options=-c%20sluice.greeting_id%3Dtrue"} {
+			s := testcluster.Dial(t, c.DSNs()[0]+"?"+ask)
+			s.Want(s.ID(), "select sluice.transaction_id()")
+		}
+		wantRefusal(t, "22023", c.DSNs()[0]+"?sluice.greeting_id=perhaps")
+	})
+	t.Run("the tools' client", func(t *testing.T) {
+		config, err := pgconn.ParseConfig(c.DSNs()[0])
+		testcluster.Check(t, err)
+		conn, err := client.Connect(t.Context(), config)
+		testcluster.Check(t, err)
+		defer conn.Close()
+		direct.Want("aborted", "select sluice.transaction_outcome('%s')", conn.TransactionID())
+	})
+	t.Run("behind PgBouncer", func(t *testing.T) {
+		dsn := startPgBouncer(t, c)
+		// PgBouncer keeps the answers to its reset, and to the SET for a client's name.
+		for i, end := range []string{"commit", "rollback", "commit", "rollback"} {
+			s := testcluster.Dial(t, dsn+fmt.Sprint("&application_name=till", i/2))
+			if s.ID() != "" {
+				t.Fatalf("client %d is greeted with the id %s", i, s.ID())
+			}
+			s.Run("select 1")
+			id := s.ID()
+			s.RunEach("begin", "insert into accounts values (9, 0)", end)
+			testcluster.Check(t, s.Close(t.Context()))
+			direct.Want(map[string]string{"commit": "committed", "rollback": "aborted"}[end], "select sluice.transaction_outcome('%s')", id)
+		}
+	})
+	for name, example := range examples(t, startPgBouncer(t, c)) {
+		t.Run("the example in "+name, func(t *testing.T) {
+			need(t, example.needs)
+			out, err := command(t, append(example.args, "1", "2", "7")...).Output()
+			testcluster.Check(t, err)
+			direct.Want("committed", "select sluice.transaction_outcome('%s')", strings.Fields(string(out))[1])
+		})
 	}
-	t.Run("a connection is reset", func(t *testing.T) {
-		dsn := startPgBouncer(t, cluster)
-		first := testcluster.Dial(t, dsn)
-		first.Run("select sluice.transaction_id()")
-		testcluster.Check(t, first.Close(t.Context()))
-		second := testcluster.Dial(t, dsn)
-		greeted := second.ID()
-		second.Run("select 1")
-		own := second.ID()
-		second.Run("begin; select sluice.transaction_id(); rollback")
-		refused(t, greeted)
-		direct.Want("aborted", "select sluice.transaction_outcome('%s')", own)
-	})
-	t.Run("a client has settings", func(t *testing.T) {
-		client := testcluster.Dial(t, startPgBouncer(t, cluster)+"&application_name=till")
-		greeted := client.ID()
-		client.Run("select sluice.transaction_id()")
-		refused(t, greeted)
-	})
 }
 
-// pgx orders its startup message by chance, so some of these look like PgBouncer's.
-func TestADriversResetSparesItsFirstID(t *testing.T) {
-	for range 16 {
-		c := connect(t, 0)
-		id := c.ID()
-		c.RunEach("DISCARD ALL", "SET application_name = 'till'", "select sluice.transaction_id()")
-		c.Want("committed", "select sluice.transaction_outcome('%s')", id)
-	}
-}
-
-func TestPgBouncerServesWhileAShardIsAway(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{Gateways: 1})
-	c.Session(t, 0).Run("create table near as select 1")
-	testcluster.Check(t, c.Kill("shard-1-a", "shard-2-a"))
-	for range 4 { // a pool's mark goes to any shard
-		testcluster.Dial(t, startPgBouncer(t, c)+"&application_name=till").Want("1", "table near")
+func TestAClientDeclinesTheGreetingsID(t *testing.T) {
+	if id := testcluster.Dial(t, cluster.DSNs()[0]+"?sluice.greeting_id=off").ID(); id != "" {
+		t.Errorf("the greeting has the id %s", id)
 	}
 }

@@ -77,7 +77,7 @@ func (e env) Replayable() bool         { return !e.exposed }
 func (e env) HotRows() *debt.HotRows   { return &e.gateway.hotRows }
 func (e env) Wake(bool)                { e.wake() }
 func (env) Committed(int)              {}
-func (e env) Unknown(why string) error { return shards.UnknownOutcome(e.core.ID().ID, why) }
+func (e env) Unknown(why string) error { return shards.UnknownOutcome(e.core.ID().ID.String(), why) }
 
 func (e env) AskTick(serial uint64) {
 	e.gateway.beats.askTick(false, func(tick timestamp.Timestamp) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"maps"
@@ -18,6 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/notable"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -73,7 +73,7 @@ func (s *session) guard(part func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			panics.Inc()
-			slog.Error("session panicked", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
+			slog.Error("session panicked", "transaction", notable.Format(s.id), "panic", p, "stack", string(debug.Stack()))
 			// No error is sent: a commit may be under way, and a lost connection is what tells the client to ask.
 			err = fatal{}
 		}
@@ -89,9 +89,7 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 		}
 		return fatal{}
 	}
-	if s.user = startup.User; startup.LikePgBouncer {
-		s.pooler = possiblePooler
-	}
+	s.user = startup.User
 	confirmed := make(chan error, 1)
 	go func() { confirmed <- srv.confirmPasswords() }()
 	var role *catalog.Role
@@ -115,9 +113,7 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 		_ = s.flush() // drivers expect to hear first that the password was right
 		return err
 	}
-	s.reportStatuses()
-	s.reply('K', binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, s.key.PID), s.key.Secret)...)
-	return s.ready()
+	return s.greet()
 }
 
 // equip gives the session what it needs to handle messages, and starts its first batch.
@@ -160,7 +156,11 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 	if err := s.applyDefaults(startup, role); err != nil {
 		return err
 	}
-	for _, setting := range startup.Settings {
+	others, err := s.chooseGreeting(startup)
+	if err != nil {
+		return err
+	}
+	for _, setting := range others {
 		if err := s.change(strings.ToLower(setting.Name), &setting.Value, false); err != nil {
 			return sqlerr.From(err)
 		}
@@ -197,7 +197,7 @@ func overrides(startup login.Startup, name string) bool {
 func (s *session) shutDown(cause error) {
 	defer func() {
 		if p := recover(); p != nil {
-			slog.Error("session panicked while closing", "transaction", s.id, "panic", p, "stack", string(debug.Stack()))
+			slog.Error("session panicked while closing", "transaction", notable.Format(s.id), "panic", p, "stack", string(debug.Stack()))
 		}
 		s.conn.Close()
 		s.server.unregister(s)

@@ -34,10 +34,15 @@ type ids struct {
 	resent  bool
 	// renewed says that id has had an earlier spelling, which the client may have noted.
 	renewed bool
-	pooler  pooler
+	// greeted says that the greeting had an id. If not, unheard says that the client may still have none.
+	greeted, unheard bool
 }
 
 var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))
+
+func (srv *Server) ids() txid.Cluster { return srv.config.Shards.IDs() }
+
+func (s *session) idText() string { return s.server.ids().Format(s.id) }
 
 // usesID reports whether a statement uses up its transaction's id.
 func (s *session) usesID(st *statement) bool { return s.planUsesID(st.plan) || s.checksWrite(st.types) }
@@ -158,7 +163,7 @@ func (s *session) nextID() {
 	}
 	if s.renewID(); used > 0 {
 		s.id.Seq += used
-		s.spent, s.attempts, s.renewed = false, 0, false
+		s.spent, s.attempts, s.renewed, s.unheard = false, 0, false, false
 	}
 	s.passed = passed{}
 }
@@ -181,15 +186,11 @@ func (s *session) renewID() {
 func (s *session) markRenewal() {
 	s.renewed = false
 	renewal, _ := s.id.Renewal()
-	_ = s.server.commitMark(s.env.Context, renewal, time.Second)
-}
-
-// commitMark records an empty transaction, for lookups to find.
-func (srv *Server) commitMark(ctx context.Context, id txid.ID, patience time.Duration) error {
-	t := srv.config.Txns.NewTxn(nil, nil)
+	t := s.server.config.Txns.NewTxn(nil, nil)
 	defer t.Close()
+	ctx := s.env.Context
 	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
-	t.Begin(txn.Options{ID: id, RetryTimeout: patience})
+	t.Begin(txn.Options{ID: renewal, RetryTimeout: time.Second})
 	t.Record()
-	return t.Commit()
+	_ = t.Commit()
 }

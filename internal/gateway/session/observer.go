@@ -65,7 +65,7 @@ func (o observer) sessionsView(name string) (records []record) {
 		// An id is enough to abort a transaction, and a statement may hold secrets.
 		if o.oversees(other) || o.monitors() {
 			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since
-			record["transaction_id"], record["query"] = a.id.String(), shorten(a.query)
+			record["transaction_id"], record["query"] = o.server.ids().Format(a.id), shorten(a.query)
 			record["isolation"], record["started"], record["silent_retries"] = a.isolation, a.began, int32(a.retries)
 		}
 		records = append(records, record)
@@ -169,7 +169,7 @@ func (o observer) lockWaitsView() (records []record, err error) {
 	for shard, activity := range all {
 		for _, w := range activity.Waits {
 			records = append(records, record{
-				"shard": int32(shard), "transaction_id": w.Waiter.String(), "blocked_by": w.Holder.String(),
+				"shard": int32(shard), "transaction_id": o.server.ids().Format(w.Waiter), "blocked_by": o.server.ids().Format(w.Holder),
 				"kind": w.Kind, "waited_ms": milliseconds(w.Waited), "query": shorten(w.SQL),
 			})
 		}

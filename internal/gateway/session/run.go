@@ -141,6 +141,7 @@ func (s *session) discard(from *portal, what string) error {
 	s.settings.ResetAll()
 	s.unlockAll()
 	s.unlisten("")
+	s.repeatID()
 	s.tx.lapsed = nil
 	s.settings.Reset("role", false)
 	s.tx.before = s.settings // it commits at once

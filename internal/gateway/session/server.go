@@ -95,6 +95,8 @@ type Config struct {
 	Limits Limits
 	// Retention is how long shards keep outcomes.
 	Retention time.Duration
+	// GreetingID is the default of sluice.greeting_id.
+	GreetingID bool
 	// SlotLag is feed.Config.Limit.
 	SlotLag int64
 }
@@ -242,7 +244,7 @@ func (srv *Server) register(s *session) bool {
 		return false
 	}
 	for s.key.PID == 0 || srv.sessions[s.key.PID] != nil {
-		s.id = txid.ID{Key: txid.NewSeries().GreetingPooler(s.pooler != noPooler), Issued: srv.now()}
+		s.id = txid.ID{Key: txid.NewSeries(), Issued: srv.now()}
 		s.key.PID, s.born = s.id.PID(), s.id.Issued
 	}
 	srv.sessions[s.key.PID] = s

@@ -49,7 +49,7 @@ func (s *session) reportStatuses() {
 		}
 		s.reported = now
 	}
-	if s.reportedID != s.id || s.pooler == knownPooler { // a pooler may have another client by now
+	if s.reportedID != s.id || s.unheard {
 		w.held = s.appendIDStatus(w.held)
 	}
 }
@@ -57,7 +57,7 @@ func (s *session) reportStatuses() {
 func (s *session) appendIDStatus(b []byte) []byte {
 	s.reportedID = s.id
 	b, start := pgwire.Begin(b, 'S')
-	return pgwire.End(append(s.id.Append(pgwire.AppendString(b, idStatus)), 0), start)
+	return pgwire.End(append(s.server.ids().Append(pgwire.AppendString(b, idStatus), s.id), 0), start)
 }
 
 // known returns a setting's value under v, unless only a backend has it.
@@ -76,7 +76,9 @@ func (s *session) known(v *settings.Values, name string) (string, bool) {
 	case "wal_level": // consumers of the change feed check it
 		return "logical", true
 	case idStatus:
-		return s.id.String(), true
+		return s.idText(), true
+	case greetingSetting:
+		return onOff(s.greeted), true
 	}
 	if value, ok := v.Get(name); ok || name == "application_name" {
 		return value, true

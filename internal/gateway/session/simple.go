@@ -32,7 +32,6 @@ func (s *session) query(body []byte) error {
 		return err
 	}
 	text := string(raw)
-	s.noticePooler(text)
 	if s.replication != nil {
 		if was, err := s.replicate(text); was {
 			return err

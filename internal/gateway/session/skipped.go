@@ -12,7 +12,8 @@ import (
 // A client predicts ids from what it has sent. So what fails, or is dropped after an error, is still read for the ids that it would have used.
 
 // part is what a statement means for the numbering: it ends a transaction, and then begins a block or uses up an id.
-type part struct{ ends, begins, uses bool }
+// Or it resumes one, as ROLLBACK TO does.
+type part struct{ ends, begins, uses, resumes bool }
 
 // skipped has the parts of the statements and portals that a failed batch would have had.
 type skipped struct{ statements, portals map[string]part }
@@ -32,11 +33,13 @@ func (p *passed) resume() { *p = passed{used: p.used} }
 func partOf(p *plan.Plan, uses bool) part {
 	switch st := p.Statement.(type) {
 	case *plan.Commit:
-		return part{true, st.Chain, st.Chain}
+		return part{ends: true, begins: st.Chain, uses: st.Chain}
 	case *plan.Rollback:
-		return part{true, st.Chain, st.Chain}
+		return part{ends: true, begins: st.Chain, uses: st.Chain}
 	case *plan.Begin:
-		return part{false, true, true}
+		return part{begins: true, uses: true}
+	case *plan.RollbackTo:
+		return part{resumes: true}
 	}
 	return part{uses: uses}
 }
@@ -55,6 +58,9 @@ func (s *session) textPart(sql string) part {
 // pass counts a statement that has not run.
 func (s *session) pass(p part) {
 	later := &s.passed
+	if p.resumes && s.tx.block && !later.block { // the savepoint can only be one of the open block
+		later.resume()
+	}
 	if p.ends {
 		later.ended, later.spent, later.block = true, false, false
 	}

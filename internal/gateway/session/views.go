@@ -10,8 +10,8 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // maxShownQuery is how much of a statement the views show, and an idle session keeps.
@@ -46,7 +46,7 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 	case "transaction_id":
 		s.join(s.level())
 		s.txn.Record()
-		return s.id.String(), nil
+		return s.idText(), nil
 	}
 	arg, err := p.argument(c.Args[0])
 	switch {
@@ -61,16 +61,16 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 }
 
 func (s *session) outcome(text string) (string, error) {
-	id, err := txid.Parse(text)
+	id, own, err := s.server.ids().Parse(text)
 	if err != nil {
 		return "", sqlerr.New("22023", "%v", err)
 	}
 	s.refused = nil // no driver asks this, so the application has heard of the refusal
+	if !own {
+		return string(shards.Expired), nil
+	}
 	ctx := s.env.Context
 	outcome, err := s.server.config.Shards.Outcome(ctx, id)
-	if err == nil {
-		err = s.refuseShared(id)
-	}
 	return string(outcome), why(ctx, err)
 }
 
@@ -137,7 +137,7 @@ func (h host) feedPosition() ([]byte, error) {
 
 func (h host) TransactionTime() time.Time { return h.tx.began }
 func (h host) StatementTime() time.Time   { return h.work.arrived }
-func (h host) TransactionID() string      { return h.id.String() }
+func (h host) TransactionID() string      { return h.idText() }
 func (h host) BackendPID() string         { return strconv.Itoa(int(h.key.PID)) }
 
 func (h host) Setting(name string) string {

@@ -60,16 +60,19 @@ func (t Tally) Outcome(shards int) Outcome {
 }
 
 // UnknownOutcome is the error for a transaction whose outcome cannot be told yet.
-func UnknownOutcome(id txid.ID, why string) *sqlerr.Error {
+func UnknownOutcome(id, why string) *sqlerr.Error {
 	e := sqlerr.New(sqlerr.CodeUnknown, "transaction outcome unknown: %s", why)
-	e.Detail = "Transaction id: " + id.String()
-	e.Hint = "Ask with SELECT sluice.transaction_outcome('" + id.String() + "')."
+	e.Detail = "Transaction id: " + id
+	e.Hint = "Ask with SELECT sluice.transaction_outcome('" + id + "')."
 	return e
 }
 
+// IDs spells and reads the ids that clients see.
+func (c *Cluster) IDs() txid.Cluster { return c.topology.Current().Cluster }
+
 // Outcome looks a transaction up, and stops it from committing if it has not. It fails with 08007 after 30 s.
 func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
-	ctx, cancel := withLookupLimit(ctx, id)
+	ctx, cancel := context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(c.IDs().Format(id), "a shard has not answered"))
 	defer cancel()
 	// Looking is a read, while a fence is a durable write on every shard.
 	outcome, _, err := c.poll(ctx, id, false)
@@ -78,7 +81,7 @@ func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
 	}
 	outcome, tally, err := c.poll(ctx, id, true)
 	if outcome == "" && err == nil {
-		return "", UnknownOutcome(id, "a shard has not fenced it")
+		return "", UnknownOutcome(c.IDs().Format(id), "a shard has not fenced it")
 	}
 	renewal, renewable := id.Renewal()
 	if outcome != Expired || tally.old || !renewable {
@@ -89,18 +92,6 @@ func (c *Cluster) Outcome(ctx context.Context, id txid.ID) (Outcome, error) {
 		return Expired, err
 	}
 	return Aborted, nil
-}
-
-// IsRecorded reports whether a mark about a transaction has committed, and does not stop it.
-func (c *Cluster) IsRecorded(ctx context.Context, mark, about txid.ID) (bool, error) {
-	ctx, cancel := withLookupLimit(ctx, about)
-	defer cancel()
-	outcome, _, err := c.poll(ctx, mark, false)
-	return outcome == Committed, err
-}
-
-func withLookupLimit(ctx context.Context, id txid.ID) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, LookupLimit, UnknownOutcome(id, "a shard has not answered"))
 }
 
 // poll asks every shard, and returns as soon as their findings prove an outcome, or all have answered.

@@ -96,7 +96,7 @@ func (e *env) Unknown(why string) error {
 	id := e.core.ID()
 	e.manager.unknownCommits.Add(1)
 	unknownCommit.Log(id.ID, "attempt", id.N, "why", why)
-	return shards.UnknownOutcome(id.ID, why)
+	return shards.UnknownOutcome(e.manager.config.Shards.IDs().Format(id.ID), why)
 }
 
 // Ticked implements oracle.Listener.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // Map is one version of the topology. Neither it nor its slices may be changed.
@@ -25,6 +26,7 @@ type Map struct {
 	Shards   []Shard
 	Gateways []Gateway
 	Level    Level
+	Cluster  txid.Cluster
 }
 
 // Shard is the record of one shard.
@@ -123,6 +125,7 @@ func (m *Map) Primary(shard int) (addr string, term uint64, ok bool) {
 type changes struct {
 	Revision int64         `json:"revision"`
 	Layout   Layout        `json:"layout"`
+	Cluster  txid.Cluster  `json:"cluster"`
 	Level    Level         `json:"level"`
 	Shards   map[int]Shard `json:"shards,omitempty"`
 	// Gateways is null if none changed, and else all of them.
@@ -142,7 +145,7 @@ func (m *Map) with(c changes) *Map {
 	for i := range c.Shards {
 		count = max(count, i+1)
 	}
-	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Founded: c.Layout.Shards, Shards: make([]Shard, count), Gateways: m.Gateways, Level: c.Level}
+	next := &Map{Revision: c.Revision, Replicas: c.Layout.Replicas, Founded: c.Layout.Shards, Shards: make([]Shard, count), Gateways: m.Gateways, Level: c.Level, Cluster: c.Cluster}
 	copy(next.Shards, m.Shards)
 	for i, s := range c.Shards {
 		next.Shards[i] = s

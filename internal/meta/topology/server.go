@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/store"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 const (
@@ -45,6 +46,8 @@ type Server struct {
 	store  store.Store
 	metas  func() []string
 	mirror *mirror
+	// cluster is set before the mirror is loaded.
+	cluster atomic.Pointer[txid.Cluster]
 	// currentUntil is on the clock of alarm.Now.
 	currentUntil atomic.Int64
 }
@@ -100,6 +103,9 @@ func (s *Server) prove(ctx context.Context) {
 func (s *Server) Run(ctx context.Context, addr string) error {
 	go s.prove(ctx)
 	for ; ctx.Err() == nil; time.Sleep(retryDelay) {
+		if s.name(ctx) != nil {
+			continue
+		}
 		_, err := store.Update(ctx, s.store, keyLayout, func(stored *Layout, revision int64) (bool, error) {
 			if revision != 0 && *stored != s.layout {
 				return false, Refusal(fmt.Sprintf("the cluster began with %d shards of %d members, and cannot start with %d of %d",
@@ -128,7 +134,7 @@ func (s *Server) watch(ctx context.Context, since int64) (changes, error) {
 	ctx, cancel := context.WithTimeout(ctx, watchLimit)
 	defer cancel()
 	news := s.mirror.await(ctx, since)
-	news.Layout, news.Metas = s.layout, s.metas()
+	news.Layout, news.Metas, news.Cluster = s.layout, s.metas(), *s.cluster.Load()
 	return news, nil
 }
 

@@ -93,7 +93,7 @@ func (t *term) ask(b *branch, home uint32, q shardwire.Resolve) {
 	defer func() { t.report(e) }()
 	r, err := t.askFor(b, int(home), q)
 	if err != nil {
-		slog.Debug("the home did not answer", "transaction", q.Attempt.ID.String(), "home", home, "error", err)
+		slog.Debug("the home did not answer", "transaction", notable.Format(q.Attempt.ID), "home", home, "error", err)
 		return
 	}
 	if q.Force {

@@ -65,6 +65,11 @@ func Connect(ctx context.Context, config *pgconn.Config) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if conn.ParameterStatus(idParameter) == "" { // the first answer brings it
+		if err := conn.Ping(ctx); err != nil {
+			return nil, errors.Join(err, conn.Close(ctx))
+		}
+	}
 	// After a slow write pgconn leaves a goroutine reading, which would take the first reply.
 	if err := conn.SyncConn(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))

@@ -39,8 +39,6 @@ type Startup struct {
 	User, Database string
 	// Replication asks for logical replication's commands.
 	Replication bool
-	// LikePgBouncer says that the parameters came in its order. Some drivers have that too.
-	LikePgBouncer bool
 	// Settings are in the order in which they apply.
 	Settings []Setting
 
@@ -113,7 +111,6 @@ func decodeStartup(body []byte) (s Startup, extensions []string, err error) {
 	if n < 0 || n%2 != 0 || fields[n] != "" || fields[n+1] != "" {
 		return s, nil, sqlerr.New(sqlerr.CodeProtocol, "invalid startup packet layout: expected terminator as last byte")
 	}
-	s.LikePgBouncer = n >= 4 && fields[0] == "database" && fields[n-2] == "user"
 	var options []Setting
 	for i := 0; i < n && err == nil; i += 2 {
 		switch name, value := fields[i], strings.Clone(fields[i+1]); {

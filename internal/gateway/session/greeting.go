@@ -1,0 +1,45 @@
+package session
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
+	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+)
+
+const greetingSetting = "sluice.greeting_id"
+
+// chooseGreeting decides whether the greeting has an id, and returns the startup message's other settings.
+// A pooler repeats one greeting to all its clients, and cannot be told from a driver, so that must be asked for.
+func (s *session) chooseGreeting(startup login.Startup) (others []login.Setting, err error) {
+	s.greeted = s.server.config.GreetingID
+	for _, setting := range startup.Settings {
+		if !strings.EqualFold(setting.Name, greetingSetting) {
+			others = append(others, setting)
+			continue
+		}
+		value, err := settings.Boolean(greetingSetting, setting.Value)
+		if err != nil {
+			return nil, err
+		}
+		s.greeted = value == "on"
+	}
+	return others, nil
+}
+
+// greet ends the login.
+func (s *session) greet() error {
+	if !s.greeted {
+		s.reportedID = s.id
+	}
+	s.reportStatuses()
+	s.reply('K', binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, s.key.PID), s.key.Secret)...)
+	err := s.ready()
+	s.repeatID()
+	return err
+}
+
+// repeatID has every answer bring the id until it is used. A pooler keeps the answers to its own statements,
+// such as the reset between two clients, so the first that a client gets may be a later one.
+func (s *session) repeatID() { s.unheard = !s.greeted }
