@@ -134,8 +134,19 @@ func (c *Catalog) ClaimShedLocks(a *shardwire.Access, e Effects, f Footprint) {
 	case e.BuildsLock:
 		a.Sheds = shardwire.AllTables
 	case e.Excludes:
-		a.Sheds.Add(c.Tables(f, Shuts))
+		a.Sheds.Add(c.shut(f))
 	}
+}
+
+// shut returns the tables that code may lock whole. Shards know the holders of weak locks by each partition, and others by its root.
+func (c *Catalog) shut(f Footprint) shardwire.Tables {
+	tables := c.Tables(f, Shuts)
+	for oid, touch := range f {
+		if touch&Shuts != 0 {
+			tables.Add(shardwire.Table(oid))
+		}
+	}
+	return tables
 }
 
 // claimShedByCallees is for dynamic SQL. It may call any function, and the handler may be in that one or around it.
@@ -145,7 +156,7 @@ func (c *Catalog) claimShedByCallees(a *shardwire.Access, catches bool) {
 	for _, f := range c.functions {
 		a.Waits |= shardwire.If(f.Catches && f.Writes, shardwire.Undoes)
 		if f.Excludes && (around || f.Catches) {
-			a.Sheds.Add(c.Tables(f.Footprint, Shuts))
+			a.Sheds.Add(c.shut(f.Footprint))
 		}
 	}
 }

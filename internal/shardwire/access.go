@@ -46,7 +46,7 @@ type Access struct {
 	// The code that a write to a reference table sets off reads them on every copy.
 	// In Blind DDL they are those that its functions have read, in which an imported snapshot must show the last holders of Locks.
 	Steady Tables
-	// Sheds has those that its code may lock whole, and give up again by a handler's rollback.
+	// Sheds has those that its code may lock whole, and give up again by a handler's rollback, and their partitions.
 	Sheds Tables
 
 	// Uses names its tables exactly, with or without Proved, but for those of dynamic SQL. It is not sent: the gateway keeps it for the commit.

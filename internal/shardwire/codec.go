@@ -178,6 +178,7 @@ func (m *Done) Append(b []byte) []byte {
 		b = appendNumbers(b, uint64(micros))
 	}
 	b = appendTableLocks(appendNumbers(b, uint64(m.Hottest), uint64(m.Heat)), m.TableLocks)
+	b = appendTableLocks(b, m.Undone)
 	return appendText(appendText(appendText(b, m.ReadBack), m.Error), m.Rows)
 }
 
@@ -209,6 +210,7 @@ func (m *Done) Decode(payload []byte) error {
 		Failure: Failure(d.number()), Row: Row(d.number()), Schema: d.number(), Queued: time.Duration(d.number()),
 		Strain: strain.Level(d.number()), Completed: int(d.number()), Clock: d.timestamp(), At: d.timestamp(), Floor: d.timestamp(), Commit: d.timestamp(),
 		HeldAt: d.timestamp(), Unlocked: d.timestamp(), Holder: d.timestamp(), Stay: d.stay(), Hottest: Row(d.number()), Heat: Heat(d.number()), TableLocks: d.tableLocks(),
+		Undone:   d.tableLocks(),
 		ReadBack: Settings(d.bytes()), Error: d.bytes(), Rows: d.bytes(),
 	}
 	bits := m.bits()

@@ -78,7 +78,7 @@
 //
 // DDL that removes and rewrites no rows is announced only once its transaction uses a table. Code's locks are known
 // only afterwards, from Done.TableLocks, and are then taken on the other shards. While such code runs, the
-// commits on its shard take real locks on what they have read.
+// commits on its shard take real locks on what they have read. Those in Done.Undone are only announced.
 //
 // # One snapshot for a READ COMMITTED statement
 //

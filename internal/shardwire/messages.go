@@ -123,6 +123,8 @@ type Done struct {
 	Unlocked timestamp.Timestamp
 	// TableLocks has all those of the backend, without times, after ListsLocks or statements that MayLockTables.
 	TableLocks []TableLock
+	// Undone has the strong ones that their code has had, and a handler has rolled back.
+	Undone []TableLock
 	// Commit is the proposal after Prepare, and the commit timestamp after Commit.
 	Commit timestamp.Timestamp
 	// Completed is how many of a failed Request's statements had ended well. Their rows may have been dropped.

@@ -4,26 +4,58 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
-// A handler's rollback gives up a table's lock before the node can list it. So where the body does not show what
-// EXECUTE runs, the code looks at the text, and sends the node a notice before and after a LOCK. On another server it sends none.
+// A handler's rollback gives up a table's lock before the node can list it. So code sends the node a notice after
+// each LOCK. Where the body does not show what EXECUTE runs, it looks at the text, and sends one before too. On another server it sends none.
 const (
 	beforeLockSQL = `); %[2]s := %[1]s COLLATE pg_catalog."C" ~* E'(^|[;\\n]|[*]/|\\mdo\\M.*)\\s*\\m(lock|truncate)\\M' ` +
 		`AND pg_catalog.to_regnamespace('pg_sluice') IS NOT NULL; IF %[2]s THEN RAISE INFO 'locking' USING ERRCODE = 'SL0CK'; END IF; EXECUTE %[1]s `
 	afterLockSQL = ` IF %s THEN IF sluice.tell_table_locks() THEN END IF; END IF; END;`
+	tellSQL      = `IF pg_catalog.to_regnamespace('pg_sluice') IS NOT NULL THEN IF sluice.tell_strong_locks() THEN END IF; END IF`
 )
 
 // otherCommand matches an expression that starts with a constant, in which some other statement begins and does not end.
 var otherCommand = regexp.MustCompile(`(?i)^((pg_catalog\.)?(format|concat)\s*\(\s*)?(e?'|\$\w*\$)\s*` +
 	`(select|insert|update|delete|merge|with|values|table|call|explain|alter|create|drop|grant|revoke|comment|set|reset|show|analyze|refresh)\b[^;]*(;\s*['$][^;|%]*)?$`)
 
-// Locks puts that check before each EXECUTE that needs it. It comes after the other guards.
+// Locks adds those notices. It comes after the other guards.
 func (g *Guards) Locks() {
-	if g.code.Dynamic == "" || g.code.garbled || g.code.language != "plpgsql" {
+	if g.code.garbled || !g.code.LocksTables && g.code.Dynamic == "" {
 		return
 	}
 	words, _ := Words(g.code.body)
+	if g.code.LocksTables {
+		g.writtenLocks(words)
+	}
+	if g.code.Dynamic != "" && g.code.language == "plpgsql" {
+		g.dynamicLocks(words)
+	}
+}
+
+func (g *Guards) writtenLocks(words []Word) {
+	r, tell := flowReader{Code: g.code, words: words}, tellSQL
+	if g.code.language == "sql" {
+		tell = "DO " + sqltext.Literal("BEGIN "+tellSQL+"; END")
+	}
+	for i, w := range words {
+		starts := startsStatement(words, i)
+		if g.code.language == "sql" {
+			starts = i == 0 || words[i-1].Is(";")
+		}
+		if !starts || !w.Is("lock") && !w.Is("truncate") {
+			continue
+		}
+		end := r.find(i, ";")
+		if s := Statement(r.text(i, end)); s.GetLockStmt() != nil || s.GetTruncateStmt() != nil {
+			g.insert(r.at(end-1).End, "; "+tell)
+		}
+	}
+}
+
+func (g *Guards) dynamicLocks(words []Word) {
 	r, command, locks := flowReader{Code: g.code, words: words}, g.code.unusedName("command"), g.code.unusedName("locks")
 	for i, w := range slices.Backward(words) { // so that one block ends before the next begins
 		if !w.Is("execute") || !startsStatement(words, i) || (siteReader{flowReader: r}).assigns(i) {
@@ -45,7 +77,7 @@ func (g *Guards) Locks() {
 	}
 }
 
-// TellLocks returns a DO block's body with those checks.
+// TellLocks returns a DO block's body with those notices.
 func TellLocks(body string) string {
 	g := Read(body).NewGuards()
 	g.Locks()

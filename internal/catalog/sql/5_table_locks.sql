@@ -84,11 +84,19 @@ EXCEPTION WHEN lock_not_available OR undefined_table THEN
   RAISE serialization_failure USING MESSAGE = 'a table that the transaction has read is locked by another';
 END $$;
 
+-- Follows each LOCK and TRUNCATE in code, since the gateway must announce a strong lock even if a handler gives it up. It gives true.
+CREATE FUNCTION sluice.tell_strong_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE INFO '%', array_to_string(ARRAY(SELECT concat(common, ':', strength) FROM sluice.table_locks() WHERE strength > 4), ' ') USING ERRCODE = 'SL0CK';
+  RETURN true;
+END $$;
+
 -- Tells the node of the locks that a handler may give up before they are listed, as sluice.tell_lock does. It gives true.
+-- Such code runs only on shard 0, and weak locks go by the relation's own OID there.
 CREATE FUNCTION sluice.tell_table_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RAISE INFO 'locked %', array_to_string(ARRAY(SELECT concat(mode, ':', encode(sluice.claimed_as(relation), 'hex')) FROM pg_lock_status()
+  RAISE INFO 'locked %', array_to_string(ARRAY(SELECT concat(mode, ':', encode(nullif(sluice.claimed_as(relation), '') || oidsend(relation), 'hex')) FROM pg_lock_status()
     WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode <> 'AccessShareLock'
       AND (SELECT relpersistence = 't' FROM pg_class WHERE oid = relation) IS NOT TRUE), ' ') USING ERRCODE = 'SL0CK';
-  RETURN true;
+  RETURN sluice.tell_strong_locks();
 END $$;

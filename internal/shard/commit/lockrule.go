@@ -130,7 +130,7 @@ func (l *Ledger) holdersFor(s *Sight, p *part, f Findings) holders {
 			h.add(l.log.lastHolders(&t, nil, s.At))
 		}
 		if f.Locks.Dropped {
-			h.add(l.log.lastHolders(&Touch{Keys: allKeys, Locks: shardwire.AllTables, Mode: shardwire.AccessExclusive}, nil, s.At))
+			h.add(l.tableHolders(shardwire.AllTables, s.At))
 		}
 		h.add(l.log.lastHolders(&Touch{}, f.Locks.Advisory, s.At))
 		h.note(surely, l.tables.lastHolder(f.TableLocks))
@@ -138,9 +138,16 @@ func (l *Ledger) holdersFor(s *Sight, p *part, f Findings) holders {
 	return h
 }
 
+// tableHolders is lastHolders for locks on tables, of any mode, that PostgreSQL does not list. The log lacks those who changed nothing here.
+func (l *Ledger) tableHolders(tables shardwire.Tables, from timestamp.Timestamp) holders {
+	h := l.log.lastHolders(&Touch{Keys: allKeys, Locks: tables, Mode: shardwire.AccessExclusive}, nil, from)
+	h.note(surely, l.tables.lastHolderOf(tables, shardwire.AccessExclusive))
+	return h
+}
+
 // shedHolders is lastHolders for the locks that a handler's rollback may have taken off PostgreSQL's list.
 func (l *Ledger) shedHolders(a *shardwire.Access, from timestamp.Timestamp) holders {
-	h := l.log.lastHolders(&Touch{Keys: allKeys, Locks: a.Sheds, Mode: shardwire.AccessExclusive}, nil, from)
+	h := l.tableHolders(a.Sheds, from)
 	if all := shardwire.AllTables; a.Waits.Has(shardwire.Undoes) {
 		h.add(l.log.lastHolders(&Touch{Keys: allKeys, Locks: all, Mode: shardwire.ForUpdate, Seizes: all}, nil, from))
 	}
@@ -150,10 +157,13 @@ func (l *Ledger) shedHolders(a *shardwire.Access, from timestamp.Timestamp) hold
 // toldHolders is lastHolders for the locks on tables that code has told of. A LOCK that has failed may have had any.
 func (l *Ledger) toldHolders(f Findings, from timestamp.Timestamp) (h holders) {
 	if f.Untold > 0 {
-		return l.log.lastHolders(&Touch{Keys: allKeys, Locks: shardwire.AllTables, Mode: shardwire.AccessExclusive}, nil, from)
+		return l.tableHolders(shardwire.AllTables, from)
 	}
 	for _, t := range f.Told.touches() {
 		h.add(l.log.lastHolders(&t, nil, from))
+	}
+	for mode, tables := range f.Told.Tables {
+		h.note(surely, l.tables.lastHolderOf(tables, shardwire.LockMode(mode)))
 	}
 	return h
 }
@@ -187,11 +197,11 @@ func (l *Ledger) lastFreer(f *Footprint, from timestamp.Timestamp) (last timesta
 
 // possibleHolders is lastHolders for all the locks that a statement which is not Proved could have taken.
 func (l *Ledger) possibleHolders(a *shardwire.Access, from timestamp.Timestamp) holders {
-	could := Touch{Keys: allKeys, Locks: a.Locks}
+	h := l.log.lastHolders(&Touch{Keys: allKeys, Locks: a.Locks}, []Advisory{everyAdvisory}, from)
 	if !a.Shares() {
-		could.Locks, could.Mode = shardwire.AllTables, shardwire.AccessExclusive
+		h.add(l.tableHolders(shardwire.AllTables, from))
 	}
-	return l.log.lastHolders(&could, []Advisory{everyAdvisory}, from)
+	return h
 }
 
 // mayLack reports whether what p has read in some tables may differ at floor.

@@ -21,8 +21,8 @@ type tableLocks struct {
 	recovered []*Entry
 	// unreadable has when each table was last closed to readers. It only decides which reads are run again.
 	unreadable byTable
-	// lastStrong is the latest time of any strong lock.
-	lastStrong timestamp.Timestamp
+	// lastStrong is the latest time of any strong lock, and lastHeld of any commit with a weak one.
+	lastStrong, lastHeld timestamp.Timestamp
 }
 
 type weakLock struct {
@@ -67,7 +67,7 @@ func (t *tableLocks) times(w weakLock) *lockTimes {
 func (t *tableLocks) note(session uint64, l shardwire.TableLock, at timestamp.Timestamp) {
 	if l.Mode.Weak() {
 		times := t.times(weakLock{l.Table, l.Mode})
-		times.held = timestamp.Max(times.held, at)
+		times.held, t.lastHeld = timestamp.Max(times.held, at), timestamp.Max(t.lastHeld, at)
 		return
 	}
 	t.lastStrong = timestamp.Max(t.lastStrong, at)
@@ -127,6 +127,17 @@ func (t *tableLocks) lastHolder(locks []shardwire.TableLock) (last timestamp.Tim
 				last = timestamp.Max(last, times.held)
 			}
 		}
+	}
+	return last
+}
+
+// lastHolderOf is lastHolder for one mode on a set of tables.
+func (t *tableLocks) lastHolderOf(tables shardwire.Tables, mode shardwire.LockMode) (last timestamp.Timestamp) {
+	if tables.Endless() {
+		return timestamp.Max(t.forgotten, t.lastHeld)
+	}
+	for oid := range tables.OIDs() {
+		last = timestamp.Max(last, t.lastHolder([]shardwire.TableLock{{Table: oid, Mode: mode}}))
 	}
 	return last
 }

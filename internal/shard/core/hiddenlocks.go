@@ -39,6 +39,14 @@ func (t *transaction) keepsReadersOut() bool {
 	return slices.ContainsFunc(t.tableLocks, func(l shardwire.TableLock) bool { return l.Mode == shardwire.AccessExclusive })
 }
 
+func (t *transaction) noteUndone(had map[shardwire.TableLock]bool) {
+	for l := range had {
+		if !slices.Contains(t.tableLocks, l) && !slices.Contains(t.undone, l) {
+			t.undone = append(t.undone, l)
+		}
+	}
+}
+
 // awaitUnlocked comes before statements run. If they may lock tables, it makes them wait for the
 // commits that no real lock would make them wait for, and reports whether they do. It may fail b instead.
 func (c *Core) awaitUnlocked(b *Branch) (waits, moved bool) {

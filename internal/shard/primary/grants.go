@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"hash/fnv"
 	"strconv"
 	"strings"
@@ -30,8 +31,9 @@ func (x *relay) noteGrant(notice pgwire.Message) bool {
 	if !bytes.Contains(notice, []byte("\x00C"+grantCode+"\x00")) {
 		return false
 	}
-	message := sqlerr.Decode(notice.Body()).Message
-	if noteTableGrants(&x.Result.Findings, message) {
+	decoded := sqlerr.Decode(notice.Body())
+	message := decoded.Message
+	if noteStrongLocks(&x.Result.Findings, decoded) || noteTableGrants(&x.Result.Findings, message) {
 		return true
 	}
 	lock, forSession, ok := parseGrant(message)
@@ -42,6 +44,24 @@ func (x *relay) noteGrant(notice pgwire.Message) bool {
 		x.Result.ForSession.Add(lock)
 	}
 	return ok
+}
+
+// noteStrongLocks reports whether a notice is one of sluice.tell_strong_locks, such as "16385:8 16390:5".
+// Those locks restart others, so it goes by the notice's origin, which no user's code can forge.
+func noteStrongLocks(f *commit.Findings, notice *sqlerr.Error) bool {
+	if !strings.HasPrefix(notice.Where, "PL/pgSQL function sluice.tell_strong_locks()") {
+		return false
+	}
+	if f.Had == nil {
+		f.Had = map[shardwire.TableLock]bool{}
+	}
+	for lock := range strings.FieldsSeq(notice.Message) {
+		var l shardwire.TableLock
+		if _, err := fmt.Sscanf(lock, "%d:%d", &l.Table, &l.Mode); err == nil {
+			f.Had[l] = true
+		}
+	}
+	return true
 }
 
 // noteTableGrants reports whether a message is "locking", or one of sluice.tell_table_locks, such as "locked ShareLock:00004001".

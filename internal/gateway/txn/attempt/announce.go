@@ -117,7 +117,7 @@ func (a *Attempt) announceLocks() error {
 
 func (a *Attempt) endAnnouncement() {
 	for _, l := range a.awaited[0].request.TableLocks {
-		a.tables.add(heldLock{TableLock: l})
+		a.tables.announced(l)
 	}
 	a.tables.unannounced = false
 	a.goTo(free)

@@ -27,6 +27,8 @@ type heldLock struct {
 	savepoint uint64
 	// local says that code has taken it, on its own shard alone. nominal is as in Locking.
 	local, nominal bool
+	// undone says that code has given it up again, so it lasts only until it has been announced.
+	undone bool
 }
 
 func (l heldLock) compare(other heldLock) int {
@@ -42,10 +44,21 @@ func (t *tableLocks) add(l heldLock) {
 	if !found {
 		t.held = slices.Insert(t.held, i, l)
 		t.unannounced = t.unannounced || l.unannounced()
-	} else if old := &t.held[i]; old.At.IsZero() {
+	} else if old := &t.held[i]; old.undone {
+		*old = l
+	} else if old.At.IsZero() {
 		old.At, old.since = l.At, l.since
 	} else if !l.At.IsZero() {
 		old.At, old.since = earlier(old.At, l.At), earlier(old.since, l.since)
+	}
+}
+
+// announced gives a strong lock its time.
+func (t *tableLocks) announced(l shardwire.TableLock) {
+	if i, found := slices.BinarySearchFunc(t.held, heldLock{TableLock: l}, heldLock.compare); found && t.held[i].undone {
+		t.held = slices.Delete(t.held, i, i+1)
+	} else {
+		t.add(heldLock{TableLock: l})
 	}
 }
 
@@ -207,6 +220,11 @@ func (a *Attempt) noteBranchLocks(c *Call, done *shardwire.Done, read timestamp.
 	}
 	if !slices.ContainsFunc(c.request.Statements, func(s shardwire.Statement) bool { return s.MayLockTables() }) {
 		return
+	}
+	for _, l := range done.Undone {
+		if !c.Run.Flags.Has(shardwire.ChangesSchema) {
+			a.tables.add(heldLock{TableLock: l, savepoint: a.savepoints.lastSerial, undone: true})
+		}
 	}
 	for _, l := range done.TableLocks {
 		switch {
