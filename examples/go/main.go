@@ -30,7 +30,7 @@ func (c *client) connect(ctx context.Context) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+	// The first answer brings the id. This one does so through a pooler too, whatever its greeting said.
 	if _, err := conn.Exec(ctx, "START TRANSACTION; ROLLBACK"); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}

@@ -29,7 +29,7 @@ public final class Transfer {
     private Connection connect() throws SQLException {
         if (conn == null || conn.isClosed()) {
             Connection fresh = DriverManager.getConnection(url);
-            // A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+            // The first answer brings the id. This one does so through a pooler too, whatever its greeting said.
             try (Statement renew = fresh.createStatement()) {
                 renew.execute("START TRANSACTION; ROLLBACK");
             } catch (SQLException lost) {

@@ -29,7 +29,7 @@ class Client:
         """Returns a live connection. With several hosts in the DSN, any gateway will do."""
         if self.conn is None or self.conn.closed:
             conn = psycopg.connect(self.dsn, autocommit=True)
-            # A pooler may repeat an old greeting. This uses up an id, so the gateway itself announces the next.
+            # The first answer brings the id. This one does so through a pooler too, whatever its greeting said.
             conn.execute("START TRANSACTION; ROLLBACK")
             self.conn = conn
         return self.conn

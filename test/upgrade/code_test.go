@@ -55,7 +55,7 @@ func TestAnUpgradeMendsAShardThatMissedAKeysIndex(t *testing.T) {
 }
 
 func TestARollingRestartOfTheLastReleaseIsRefusedAtOnce(t *testing.T) {
-	c := begun(t, fourth)
+	c := begun(t, fifth)
 	if err := c.RestartInTurn(t.Context(), nil, func(string) {}); err == nil || !strings.Contains(err.Error(), "does not roll") {
 		t.Errorf("the restart gave %v", err)
 	}

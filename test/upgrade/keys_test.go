@@ -39,8 +39,16 @@ func TestAnUpgradeKeepsKeysAcrossShards(t *testing.T) {
 }
 
 // The prepared transaction has locks on Sluice's own tables, which it keeps until its shard serves.
+//
+//test:old-release ab35effb
 func TestAWriteOfKeysInDoubtDoesNotStopTheUpgrade(t *testing.T) {
-	c := begun(t, fourth)
+	for _, release := range []string{fourth, fifth} {
+		t.Run(release, func(t *testing.T) { upgradeWithKeysInDoubt(t, release) })
+	}
+}
+
+func upgradeWithKeysInDoubt(t *testing.T, release string) {
+	c := begun(t, release)
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); CREATE TABLE orders (id serial PRIMARY KEY, buyer int REFERENCES users)",
 		"SELECT create_distributed_table('users', 'id'), create_distributed_table('orders', 'id')", "CREATE PUBLICATION everything FOR TABLE users, orders")

@@ -7,15 +7,15 @@ import (
 	"github.com/sluicedb/sluice/test/release"
 )
 
-const first, second, third, fourth = release.First, release.Second, release.Third, release.Fourth
+const first, second, third, fourth, fifth = release.First, release.Second, release.Third, release.Fourth, release.Fifth
 
 var buildRelease, startRelease = release.Build, release.Start
 
 // fromEach runs a test for each release.
 //
-//test:old-release 388c4e5bdb caab299922 55ffa9f35e
+//test:old-release 388c4e5bdb caab299922 55ffa9f35e ab35effb
 func fromEach(t *testing.T, test func(t *testing.T, release string)) {
-	for _, release := range []string{first, second, third, fourth} {
+	for _, release := range []string{first, second, third, fourth, fifth} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
