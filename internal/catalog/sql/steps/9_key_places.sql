@@ -8,5 +8,5 @@ BEGIN
   UPDATE pg_class SET relname = 'retired ' || oid WHERE oid = old;
   UPDATE pg_type SET typname = '_retired ' || old::oid WHERE oid = (SELECT typarray FROM pg_type WHERE typrelid = old);
   UPDATE pg_type SET typname = 'retired ' || old::oid WHERE typrelid = old;
-  EXECUTE format('CREATE TABLE sluice.key_notes (LIKE sluice.%I INCLUDING ALL, place text)', 'retired ' || old::oid);
+  EXECUTE format('CREATE TABLE sluice.key_notes (LIKE sluice.%I INCLUDING ALL, place text) WITH (autovacuum_analyze_threshold = 2000000000)', 'retired ' || old::oid);
 END $$;
