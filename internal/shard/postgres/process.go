@@ -37,8 +37,10 @@ func (s *storage) command(ctx context.Context, orphaned syscall.Signal, program 
 	cmd := exec.CommandContext(ctx, filepath.Join(s.Install.Bin, program), args...)
 	cmd.Dir, cmd.ExtraFiles = "/", []*os.File{s.dir}
 	cmd.Env = []string{"PATH=/usr/bin:/bin", "LC_ALL=C", "TZ=UTC", "HOME=" + inherited}
-	if libraries, ok := os.LookupEnv("LD_LIBRARY_PATH"); ok {
-		cmd.Env = append(cmd.Env, "LD_LIBRARY_PATH="+libraries)
+	for _, name := range []string{"LD_LIBRARY_PATH", "LD_PRELOAD"} { // `sluice verify` steps clocks by the second
+		if libraries, ok := os.LookupEnv(name); ok {
+			cmd.Env = append(cmd.Env, name+"="+libraries)
+		}
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: s.owner, Pdeathsig: orphaned, Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }

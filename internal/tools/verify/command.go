@@ -23,6 +23,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/faults"
+	"github.com/sluicedb/sluice/internal/tools/verify/wallclock"
 )
 
 type options struct {
@@ -57,7 +58,8 @@ func Command() *cobra.Command {
 strike it, and check the record against each promise.
 
 Partitions and full disks happen inside namespaces made for the run, and need root
-and iproute2. Without root they are left out. "all" is every fault but long-cut.
+and iproute2. Without root they are left out. Steps of clocks need cc, and are left out
+with --restores. "all" is every fault but long-cut.
 
 Faults: ` + strings.Join(names, ", ") + ".",
 		Example: `  sluice verify --duration 5m
@@ -158,6 +160,9 @@ func (o *options) chooseKinds() error {
 	if !faults.CanHangDisks() {
 		lacking |= faults.NeedsImages
 	}
+	if !wallclock.Available() || o.restores > 0 {
+		lacking |= faults.NeedsClocks
+	}
 	var leftOut []string
 	for _, name := range o.faults {
 		before := len(o.kinds)
@@ -171,11 +176,11 @@ func (o *options) chooseKinds() error {
 			}
 		}
 		if len(o.kinds) == before && name != "none" {
-			return fmt.Errorf("there is no fault %q, or it needs root, loop devices, two shards or three replicas; see --help", name)
+			return fmt.Errorf("there is no fault %q, or it needs root, loop devices, a C compiler, two shards or three replicas; see --help", name)
 		}
 	}
 	if len(leftOut) > 0 && !o.sandboxed {
-		fmt.Fprintln(o.log, "left out, for want of root, loop devices, two shards or three replicas:", strings.Join(leftOut, ", "))
+		fmt.Fprintln(o.log, "left out, for want of root, loop devices, a C compiler, two shards or three replicas:", strings.Join(leftOut, ", "))
 	}
 	return nil
 }

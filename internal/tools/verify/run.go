@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/clients"
 	"github.com/sluicedb/sluice/internal/tools/verify/faults"
+	"github.com/sluicedb/sluice/internal/tools/verify/wallclock"
 )
 
 // verify makes one run. Its directory is removed unless there is something to look into.
@@ -40,7 +42,7 @@ func (o *options) verify(ctx context.Context) (err error) {
 	fmt.Fprintf(o.log, "seed %d, in %s\n", o.seed, dir)
 	dsns := o.dsns
 	if len(dsns) == 0 {
-		if injector, err = o.newCluster(dir); err != nil {
+		if injector, err = o.newCluster(ctx, dir); err != nil {
 			return err
 		}
 		if err := injector.Start(ctx); err != nil {
@@ -65,7 +67,7 @@ func (o *options) verify(ctx context.Context) (err error) {
 	return o.judge(ctx, dir, load, injector)
 }
 
-func (o *options) newCluster(dir string) (*faults.Injector, error) {
+func (o *options) newCluster(ctx context.Context, dir string) (*faults.Injector, error) {
 	injector := &faults.Injector{Kinds: o.kinds, Splits: o.parents, UpgradeTo: o.upgradeTo, Rand: rand.New(rand.NewPCG(o.seed, 1<<63)), Log: o.log}
 	injector.Needed = []string{dir, o.upgradeTo, o.spec.PostgresBin, os.Getenv("SLUICE_PG_BIN")}
 	if err := os.Chmod(dir, 0o755); err != nil { // PostgreSQL may run as another user
@@ -87,6 +89,9 @@ func (o *options) newCluster(dir string) (*faults.Injector, error) {
 		if err == nil {
 			cluster, err = local.Open(dir)
 		}
+	}
+	if err == nil && slices.ContainsFunc(o.kinds, faults.Kind.StepsClocks) {
+		injector.Clocks, err = wallclock.New(ctx, filepath.Join(dir, "clocks"))
 	}
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
+	"github.com/sluicedb/sluice/internal/tools/verify/wallclock"
 )
 
 const (
@@ -47,6 +48,8 @@ type Injector struct {
 	Cluster *local.Cluster
 	// Sandbox is nil where no chosen kind of fault needs one.
 	Sandbox *Sandbox
+	// Clocks is nil likewise.
+	Clocks *wallclock.Clocks
 	// Needed are paths that members use. They stay in sight of one that gets a /dev/shm of its own.
 	Needed []string
 	Kinds  []Kind
@@ -292,6 +295,13 @@ func (j *Injector) start(name string) error { return j.startAt(name, name) }
 // startAt starts a node at the addresses of the one named place.
 func (j *Injector) startAt(name, place string) error {
 	cluster := j.clusterFor(name)
+	if j.Clocks != nil {
+		clock, err := j.Clocks.Env(name)
+		if err != nil {
+			return err
+		}
+		cluster.Env = append(slices.Clip(cluster.Env), clock)
+	}
 	if j.Sandbox == nil {
 		return cluster.StartAt(name, place)
 	}

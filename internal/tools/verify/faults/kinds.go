@@ -37,6 +37,8 @@ const (
 	NeedsImages
 	// NeedsMinutes keeps a kind out of "all".
 	NeedsMinutes
+	// NeedsClocks stands for a C compiler, and a run that restores nothing by the time of day.
+	NeedsClocks
 )
 
 // Kinds lists every kind of fault.
@@ -125,6 +127,11 @@ var single = []Kind{
 	{"zone-kill", NeedsReplicas, killZone},
 	{"zone-pause", NeedsReplicas, pauseZone},
 	{"zone-cut", NeedsReplicas | NeedsSandbox, cutZone},
+	{"clock-primary", NeedsClocks, stepClock(isPrimary)},
+	{"clock-gateway", NeedsClocks, stepClock(isGateway)},
+	{"clock-oracle", NeedsClocks, stepClock(isOracle)},
+	{"clock-all", NeedsClocks, stepAllClocks},
+	{"clock-and-kill", NeedsClocks, stepClocksAndKill},
 	{"long-cut", NeedsReplicas | NeedsSandbox | NeedsMinutes, longCut},
 }
 
