@@ -12,6 +12,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [epochs](epochs.md) | What do epochs, a cache of reads and a cheaper outcome row save? |
 | | [lanes](lanes.md) | How do quick reads share a backend? |
 | | [profiles](profiles.md) | Which sessions may share a backend, and its plans? |
+| | [clock-steps](clock-steps.md) | How can a checker step the wall clock of one node? |
 | | [trace](trace.md) | Where did a late transaction's time go, and how is that known cheaply? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [node-cost](node-cost.md) | What does a statement cost a primary, and how much of that can go? |
