@@ -182,6 +182,7 @@ const (
 	Native
 	// Postponed marks LOCK TABLE, under Late, on a branch that has run nothing else. PostgreSQL then takes no
 	// snapshot. The first Request without the flag must be Exact and read everything: its snapshot becomes the branch's.
+	// The node imports that if PostgreSQL still allows it, and then ignores a Hold.
 	Postponed
 	// Bulk (first) marks a long transfer, which gets a capped share of backends.
 	Bulk

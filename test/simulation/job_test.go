@@ -107,7 +107,12 @@ func (b *branch) runShared() {
 
 func (b *branch) runPipeline() {
 	job, result := &b.Job, &b.Result
-	if job.KeepsAdvisory && b.backend != nil {
+	if job.AfterLocks && b.backend != nil {
+		if len(b.backend.savepoints) > 0 || b.backend.snapshot != nil {
+			b.broke(protocol, "a snapshot is imported under a savepoint, or after a query")
+		}
+		b.backend.snapshot = b.importView(job.View)
+	} else if job.KeepsAdvisory && b.backend != nil {
 		b.backend.repeatable, b.backend.snapshot, b.backend.savepoints = true, b.importView(job.View), nil
 	} else if job.Begin != core.Continue {
 		b.begin()

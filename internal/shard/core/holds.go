@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// holdLimit is the longest that a gate keeps a commit waiting.
+	// holdLimit is the longest that a gate keeps a commit waiting, but see anchorLimit.
 	holdLimit = time.Second
 	// snapshotPoll is how often PostgreSQL is asked whether a statement that keeps a commit waiting has its snapshot.
 	snapshotPoll = 2 * time.Millisecond
@@ -100,14 +100,18 @@ func (c *Core) awaitGate(b *Branch, g *commit.Gate) {
 	}
 	c.join(b, gateResource)
 	waited := c.now - b.wait.Since
-	if waited >= holdLimit {
+	owner, limit := g.Owner.(*Branch), holdLimit
+	if owner.txn.anchor == behindGate {
+		limit = anchorLimit
+	}
+	if waited >= limit {
 		c.lapse(g)
 		return
 	}
-	if owner := g.Owner.(*Branch); waited >= snapshotPoll && owner.state == running && g == owner.sight.Gate {
+	if waited >= snapshotPoll && owner.state == running && g == owner.sight.Gate {
 		c.emit(Inspect, owner)
 	}
-	c.recall(b, snapshotPoll, 20*snapshotPoll, b.wait.Since+holdLimit)
+	c.recall(b, snapshotPoll, 20*snapshotPoll, b.wait.Since+limit)
 }
 
 // awaitOrder makes b's commit wait for those that may be earlier. A home that is slow to decide is asked to commit later.
