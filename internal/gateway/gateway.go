@@ -126,7 +126,6 @@ func Run(ctx context.Context, cfg Config) error {
 	links, stopLinks := context.WithCancel(context.WithoutCancel(ctx))
 	var background sync.WaitGroup
 	dialer := link.NewDialer(cfg.Secret)
-	dialer.KeepHeard = true
 	defer dialer.Close()
 	defer background.Wait()
 	defer stopLinks()

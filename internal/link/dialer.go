@@ -15,9 +15,6 @@ const idleLimit = 30 * time.Second
 
 // Dialer keeps one link to each address. It opens that on demand, and closes it when it has long been idle.
 type Dialer struct {
-	// KeepHeard applies Conn.KeepHeard to each link. Set it before the first.
-	KeepHeard bool
-
 	key       secret.Secret
 	idleLimit time.Duration
 	dialing   singleflight.Group
@@ -62,11 +59,7 @@ func (d *Dialer) Conn(ctx context.Context, addr string) (*Conn, error) {
 
 // Through opens a link to addr that passes through relay. It is not kept, so the caller closes it.
 func (d *Dialer) Through(ctx context.Context, relay, addr string) (*Conn, error) {
-	c, err := DialThrough(ctx, relay, addr, d.key)
-	if err == nil && d.KeepHeard {
-		c.KeepHeard()
-	}
-	return c, err
+	return DialThrough(ctx, relay, addr, d.key)
 }
 
 func (d *Dialer) open(addr string) *Conn {
@@ -81,9 +74,6 @@ func (d *Dialer) open(addr string) *Conn {
 }
 
 func (d *Dialer) keep(addr string, c *Conn) {
-	if d.KeepHeard {
-		c.KeepHeard()
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	k := &kept{Conn: c, used: true}

@@ -149,7 +149,7 @@ func TestAStarvedLinkIsStillHeard(t *testing.T) {
 	if _, err := c.Open(newInbox()); err != nil {
 		t.Fatal(err)
 	}
-	go c.KeepHeard()
+	go c.beat()
 	if _, err := io.ReadFull(b, make([]byte, 2*headerSize)); err != nil {
 		t.Fatal(err)
 	}

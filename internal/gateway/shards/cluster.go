@@ -194,7 +194,6 @@ func (c *Cluster) dial(shard int, lane Lane, addr string, term uint64) <-chan si
 
 // install puts l in the place of old, or closes it.
 func (c *Cluster) install(shard int, lane Lane, old, l *Link) {
-	l.KeepHeard()
 	l.Answer(c.calls)
 	// Checking after the store leaves no gap in which Run could miss the link.
 	if !c.peer(shard).links[lane].CompareAndSwap(old, l) || c.deposed(shard, l) {

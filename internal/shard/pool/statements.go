@@ -133,7 +133,7 @@ func (b *Backend) QueueBind(sql string, types []uint32, bind []byte, schema uint
 		bind = noParameters
 	}
 	out, start := pgwire.Begin(b.out, 'B')
-	b.out = pgwire.End(append(pgwire.AppendString(append(out, 0), name), bind...), start)
+	b.out = pgwire.End(appendPolitely(pgwire.AppendString(append(out, 0), name), bind), start)
 }
 
 // QueueDescribePortal asks for the RowDescription of the statement just bound.

@@ -64,7 +64,10 @@ func (in *inlet) decode(e *core.Event, kind link.Kind, payload []byte) error {
 		if e.Kind = core.Requested; e.Request == nil {
 			e.Request = new(shardwire.Request)
 		}
-		return e.Request.Decode(bytes.Clone(payload), in.stream.Conn().Heard())
+		if !link.IsOwn(payload) {
+			payload = bytes.Clone(payload)
+		}
+		return e.Request.Decode(payload, in.stream.Conn().Heard())
 	case shardwire.KindCancel:
 		e.Kind = core.Canceled
 	case shardwire.KindRollback:
