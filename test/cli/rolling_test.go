@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -30,36 +29,51 @@ func TestSwitchesAndARollingRestartLoseNothing(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3})
-	testcluster.Lengthen(t, func(factor int) error { return restartDuringSale(t, c, time.Duration(factor)*90*time.Second) })
+	probe := newProbe(t, c)
+	var steps []func()
+	for i := range 20 {
+		steps = append(steps, func() { probe.timeSwitch(i % 2) })
+	}
+	for _, n := range c.Nodes() {
+		steps = append(steps, func() { restart(t, c, n.Name) })
+	}
+	for len(steps) > 0 && !t.Failed() {
+		testcluster.Lengthen(t, func(factor int) error {
+			made := duringSale(t, c, time.Duration(factor)*90*time.Second, steps)
+			if steps = steps[made:]; made == 0 {
+				return errors.New("the sale ended before one step did")
+			}
+			return nil
+		})
+		if *timed && len(steps) > 0 {
+			t.Fatal("the sale ended before the restarts did")
+		}
+	}
 }
 
-func restartDuringSale(t *testing.T, c *testcluster.Cluster, length time.Duration) (missing error) {
+// duringSale makes steps while one sale lasts, and returns how many it has outlasted.
+func duringSale(t *testing.T, c *testcluster.Cluster, length time.Duration, steps []func()) (made int) {
 	sale := exec.CommandContext(t.Context(), c.Program, "bench", "pellbrook", "--dir="+c.Dir, "--scale=0.001",
 		"--sessions=100", "--rate=2000", "--duration="+length.String(), "--export-rate=20000", "--audit-every=5s")
 	ended := startSale(t, sale)
-
-	timeSwitches(t, c)
-	for _, n := range c.Nodes() {
-		if now, _ := c.Status(t.Context()).Node(n.Name); n.Role == health.Shard && now.Primary {
-			switchAway(t, c, now.Shard)
+	for ; made < len(steps); made++ {
+		if steps[made](); len(ended) > 0 {
+			break
 		}
-		if err := c.Stop(n.Name); err != nil {
-			t.Fatal(err)
-		}
-		c.Heal(t)
-	}
-
-	if len(ended) > 0 {
-		missing = errors.New("the sale ended before the restarts did")
-	}
-	if *timed {
-		testcluster.Check(t, missing)
 	}
 	report := <-ended
 	if t.Log(report); !sale.ProcessState.Success() {
 		t.Error("the sale failed")
 	}
-	return missing
+	return made
+}
+
+func restart(t *testing.T, c *testcluster.Cluster, name string) {
+	if n, _ := c.Status(t.Context()).Node(name); n.Role == health.Shard && n.Primary {
+		switchAway(t, c, n.Shard)
+	}
+	testcluster.Check(t, c.Stop(name))
+	c.Heal(t)
 }
 
 // startSale returns once the sale shows progress. The channel gets the rest of its output when it has exited.
@@ -97,40 +111,41 @@ func switchAway(t *testing.T, c *testcluster.Cluster, shard int) {
 	c.Heal(t)
 }
 
-// timeSwitches writes to both shards without pause, and logs the longest wait in each of 20 switches.
-func timeSwitches(t *testing.T, c *testcluster.Cluster) {
-	conn := c.Connect(t, 0)
-	if _, err := conn.Exec(t.Context(), `DROP TABLE IF EXISTS probe; CREATE TABLE probe (k int PRIMARY KEY, n int); SELECT create_distributed_table('probe', 'k');
-		INSERT INTO probe SELECT k, 0 FROM generate_series(1, 16) k`); err != nil {
-		t.Fatal(err)
-	}
-	var pauses []time.Duration
-	updates := 0
-	for i := range 20 {
-		var longest time.Duration
-		var writing sync.WaitGroup
-		switching, switched := context.WithCancel(t.Context())
-		writing.Go(func() {
-			for ; switching.Err() == nil; updates++ {
-				began := time.Now()
-				if _, err := conn.Exec(t.Context(), "UPDATE probe SET n = n + 1"); err != nil {
-					t.Error("unexposed work got", err)
-					return
-				}
-				longest = max(longest, time.Since(began))
+// probe writes to both shards without pause during switches.
+type probe struct {
+	testcluster.Session
+	t       *testing.T
+	cluster *testcluster.Cluster
+	updates int
+}
+
+func newProbe(t *testing.T, c *testcluster.Cluster) *probe {
+	p := &probe{Session: c.Session(t, 0), t: t, cluster: c}
+	p.Run(`CREATE TABLE probe (k int PRIMARY KEY, n int); SELECT create_distributed_table('probe', 'k');
+		INSERT INTO probe SELECT k, 0 FROM generate_series(1, 16) k`)
+	return p
+}
+
+// timeSwitch logs the longest wait in a switch.
+func (p *probe) timeSwitch(shard int) {
+	var longest time.Duration
+	var writing sync.WaitGroup
+	switching, switched := context.WithCancel(p.t.Context())
+	writing.Go(func() {
+		for ; switching.Err() == nil; p.updates++ {
+			began := time.Now()
+			if _, err := p.Exec(p.t.Context(), "UPDATE probe SET n = n + 1"); err != nil {
+				p.t.Error("unexposed work got", err)
+				return
 			}
-		})
-		func() {
-			defer writing.Wait()
-			defer switched()
-			switchAway(t, c, i%2)
-		}()
-		pauses = append(pauses, longest.Round(time.Millisecond))
-	}
-	var lowest, highest int
-	if err := conn.QueryRow(t.Context(), "SELECT min(n), max(n) FROM probe").Scan(&lowest, &highest); err != nil || lowest != updates || highest != updates {
-		t.Errorf("after %d updates the rows hold %d to %d (%v)", updates, lowest, highest, err)
-	}
-	slices.Sort(pauses)
-	t.Log("pauses:", pauses)
+			longest = max(longest, time.Since(began))
+		}
+	})
+	func() {
+		defer writing.Wait()
+		defer switched()
+		switchAway(p.t, p.cluster, shard)
+	}()
+	p.Want(fmt.Sprintf("%d|%[1]d", p.updates), "SELECT min(n), max(n) FROM probe")
+	p.t.Log("pause:", longest.Round(time.Millisecond))
 }

@@ -29,25 +29,41 @@ func TestTheFirstSplitGivesCodeItsCalls(t *testing.T) {
 	behind(t, c, 1).Want(behind(t, c, 0).Run(derived), derived)
 }
 
+// begin runs work beside the test. The channel gets its error, and is then closed.
+func begin(work func() (string, error)) <-chan error {
+	ended := make(chan error, 1)
+	go func() {
+		defer close(ended)
+		_, err := work()
+		ended <- err
+	}()
+	return ended
+}
+
+// awaitWait returns once a query counts one waiter, and ends the test if the work that should wait has ended.
+func awaitWait(shard testcluster.Session, ended <-chan error, count string, args ...any) {
+	shard.T.Helper()
+	testcluster.Eventually(shard.T, count, func() bool {
+		if len(ended) > 0 {
+			shard.T.Fatalf("it has ended without waiting, and with the error %v", <-ended)
+		}
+		return shard.Run(count, args...) == "1"
+	})
+}
+
 func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
 	s, holder, writer, second := c.Session(t, 0), behind(t, c, 1), behind(t, c, 1), behind(t, c, 1)
 	s.RunEach("CREATE TABLE t (k int, code int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT g, g FROM generate_series(1, 50) g")
 	holder.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM public.t FOR UPDATE")
-	built := s.Start("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)")
-	const waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = '%s'"
-	second.Await("1", waiting, "transactionid")
+	built := begin(func() (string, error) { return s.Try("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)") })
+	awaitWait(second, built, "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")
 	writer.Run("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK public.t IN ROW EXCLUSIVE MODE")
 	holder.Run("COMMIT")
-	second.Await("1", "SELECT count(*) FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))", writer.PgConn().PID())
+	awaitWait(second, built, "SELECT count(*) FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))", writer.PgConn().PID())
 	// The split must wait for the build. One that does not is given the time to overtake it.
-	ended := make(chan error, 1)
-	go func() {
-		_, err := trySplit(c, 0)
-		ended <- err
-		close(ended)
-	}()
+	ended := begin(func() (string, error) { return trySplit(c, 0) })
 	select {
 	case err := <-ended:
 		testcluster.Check(t, err)
@@ -55,7 +71,7 @@ func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
 	}
 	writer.Run("COMMIT")
 	testcluster.Check(t, <-ended)
-	_, err := built()
+	err := <-built
 	s.Want("50", "SELECT count(*) FROM t")
 	if err != nil {
 		testcluster.WantError(t, err, "40001")
@@ -90,12 +106,8 @@ func TestWritersPassAFirstSplitThatWaitsForATable(t *testing.T) {
 		"CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM halls FOR UPDATE; RETURN NULL; END'",
 		"CREATE CONSTRAINT TRIGGER hold AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold()")
 	idle.Run("BEGIN; INSERT INTO notes VALUES (1)")
-	ended := make(chan error, 1)
-	go func() {
-		_, err := trySplit(c, 0)
-		ended <- err
-	}()
-	shard.Await("1", "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'public.notes'::regclass")
+	ended := begin(func() (string, error) { return trySplit(c, 0) })
+	awaitWait(shard, ended, "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'public.notes'::regclass")
 	s.Run("SET statement_timeout = '1min'; INSERT INTO notes VALUES (2)")
 	idle.Run("ROLLBACK")
 	testcluster.Check(t, <-ended)

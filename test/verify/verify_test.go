@@ -76,8 +76,8 @@ func TestNoReadSeesPartOfATransfer(t *testing.T) {
 	if *long {
 		want, duration = 100_000, "45s"
 	}
-	for reads := 0; reads < want; {
-		reads += mustHold(t, eightShards+"--duration "+duration).Reads
+	if reads := mustHold(t, eightShards+"--duration "+duration+" --reads "+strconv.Itoa(want)).Reads; reads < want {
+		t.Errorf("the reads stopped after %d", reads)
 	}
 }
 

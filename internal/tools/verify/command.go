@@ -33,6 +33,7 @@ type options struct {
 	duration                time.Duration
 	count, splits, restores int
 	clients, exporters      int
+	reads                   int
 	bulkMB                  int
 	feed                    bool
 	seed                    uint64
@@ -77,6 +78,7 @@ Faults: ` + strings.Join(names, ", ") + ".",
 	f := cmd.Flags()
 	f.DurationVar(&o.duration, "duration", time.Minute, "how long to go on injecting faults")
 	f.IntVar(&o.count, "count", 0, "stop after this many faults")
+	f.IntVar(&o.reads, "reads", 0, "go on after the faults until this many reads are recorded, or none has come for a minute")
 	f.IntVar(&o.splits, "splits", 2, "the most shards that the shard-split faults add, up to three times --shards")
 	f.IntVar(&o.restores, "restores", 0, "keep an archive, and afterwards restore to this many random moments and check each")
 	f.StringSliceVar(&o.faults, "faults", []string{"all"}, "the faults to inject: names, beginnings of names such as kill, all or none")

@@ -63,11 +63,7 @@ func newReport(seed uint64, h *history.History, outage func(history.Fault) time.
 		} else if t.Outcome == history.Committed && len(t.Keys) > 0 {
 			r.Commits++
 		}
-		for _, s := range t.Statements {
-			if !s.Write && s.Rows > 0 {
-				r.Reads++
-			}
-		}
+		r.Reads += t.Reads()
 	}
 	waits, waiters := longestWaits(h)
 	if len(waits) > 0 && slices.Max(waits) > 0 {

@@ -109,11 +109,25 @@ func (o *options) stress(ctx context.Context, load *clients.Load, injector *faul
 	defer stop()
 	if injector == nil {
 		alarm.Sleep(ctx, o.duration)
+		o.awaitReads(ctx, load)
 		return nil
 	}
 	// Clients that wait on a frozen or broken cluster are let go by stopping it.
 	defer context.AfterFunc(ctx, func() { _ = injector.Cluster.Down() })()
-	return injector.Run(ctx, load, o.duration, o.count)
+	err := injector.Run(ctx, load, o.duration, o.count)
+	if err == nil {
+		o.awaitReads(ctx, load)
+	}
+	return err
+}
+
+func (o *options) awaitReads(ctx context.Context, load *clients.Load) {
+	const patience = time.Minute
+	for had, grew := load.Reads(), time.Now(); had < o.reads && time.Since(grew) < patience && alarm.Sleep(ctx, 100*time.Millisecond); {
+		if has := load.Reads(); has > had {
+			had, grew = has, time.Now()
+		}
+	}
 }
 
 func (o *options) judge(ctx context.Context, dir string, load *clients.Load, injector *faults.Injector) error {

@@ -64,6 +64,7 @@ type Load struct {
 	mu        sync.Mutex
 	listeners []history.Listener
 	txns      []*history.Txn
+	reads     int
 	lookups   []history.Lookup
 	beats     [][]history.Time
 }
@@ -184,4 +185,14 @@ func (l *Load) record(txns ...*history.Txn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.txns = append(l.txns, txns...)
+	for _, t := range txns {
+		l.reads += t.Reads()
+	}
+}
+
+// Reads counts those of the recorded transactions.
+func (l *Load) Reads() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reads
 }

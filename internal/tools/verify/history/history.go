@@ -186,6 +186,16 @@ type Fault struct {
 	End    Time `json:"end"`
 }
 
+// Reads counts the statements that only read, and gave rows.
+func (t *Txn) Reads() (n int) {
+	for _, s := range t.Statements {
+		if !s.Write && s.Rows > 0 {
+			n++
+		}
+	}
+	return n
+}
+
 func (t *Txn) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "T%d (%s, id %s, gateway %d, %s to %s, %s", t.N, t.Kind, t.ID, t.Gateway, seconds(t.Start), seconds(t.End), t.Outcome)
