@@ -136,11 +136,12 @@ func TestDamagedMemberCopiesAnew(t *testing.T) {
 		"a primary reads a bad page": func(s *scene, table string) (health.Node, string) {
 			s.must(s.switchTo(s.first)) // which restarts the old primary's PostgreSQL, with nothing in its buffers
 			cluster.Heal(s.t)
+			s.must(s.switchTo(s.primary)) // before the damage, or it may find that first, and never serve
+			cluster.Heal(s.t)
 			file, err := os.OpenFile(filepath.Join(dataOf(s.primary), table), os.O_WRONLY, 0)
 			s.must(err)
 			_, err = file.WriteAt([]byte{8}, 8184) // the row's value
 			s.must(errors.Join(err, file.Close()))
-			s.must(s.switchTo(s.primary))
 			cluster.Session(s.t, 0).Want("7", "SELECT v FROM cold")
 			return s.primary, table
 		},

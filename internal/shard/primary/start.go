@@ -67,6 +67,8 @@ func (t *term) start() error {
 		{"start the core", t.startCore},
 		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},
+		// The barrier ran beside the steps above, whose commits no outbox knows of.
+		{"make the setup durable", func() error { return t.Log.Sync(t.ctx) }},
 		{"recover prepared transactions", t.recoverPrepared},
 	} {
 		if err := step.run(); err != nil {
