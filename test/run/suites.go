@@ -74,9 +74,10 @@ func findSuite(name string) (*suite, error) {
 		s.packages, s.race, s.short, s.depth = unitPackages, true, true, onlyDeep
 	case strings.HasPrefix(name, "./"):
 		s.packages = []string{name}
-	case isVersion: // recovery, and a short "sluice verify"
-		s.packages, s.postgres = []string{"./internal/shard/postgres", "./test/verify"}, major
-		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|OneLostWrite|FlippedBitInALog|LossOfPowerOnAll|PromisesHoldWhileNodesFail`)
+	case isVersion: // recovery, a short "sluice verify", and what the feed takes from PostgreSQL's views and texts
+		s.packages, s.postgres = []string{"./internal/shard/postgres", "./test/verify", "./test/feed"}, major
+		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|OneLostWrite|FlippedBitInALog|LossOfPowerOnAll|PromisesHoldWhileNodesFail|` +
+			`DebeziumsStart|ShowTheFeedsSlots|StreamingConsumersAreListed|TruncateInCodeHasItsOwnOptions|CopyAndThePositionBeforeIt`)
 	default:
 		return nil, errNoSuchSuite
 	}
