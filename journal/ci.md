@@ -79,3 +79,35 @@ The gateway's sessions have almost no unit tests, so `-race` on those would show
 Batches also showed a test that passed only while no other had left a distributed table.
 
 `TestNoReadSeesPartOfATransfer` repeats runs of 45 s, each on a new cluster of eight shards, until it has 100,000 reads. Four free cores make 10,000 a run. As the longest test it began first, shared the machine with 31 batches throughout, and twice reached the limit of 30 minutes once all of CI took that long. It now begins last. Its reads, runs and limit are the same.
+
+## Two tiers, in lanes
+
+CI took 23 to 35 minutes at a load of over 200, and four of five runs failed, each for one or two tests. The aim is a gate of ten minutes that fails only for a cause.
+
+**The batches were starved by their own clusters.** With `sched_autogroup_enabled`, Linux shares processors among process sessions. Each node and each backend starts its own, while all 32 batches, with their clients and compilers, stayed in CI's. Each batch now has its own. With that alone, one run took 18 minutes and 31,000 CPU-seconds, and two tests failed. Ten minutes of 32 cores are 19,200, so no schedule fits all tests into them. Hence two tiers.
+
+| Way to share the machine | Finding |
+| --- | --- |
+| A fixed number of batches | The old way. A simulation with 32 threads counted as one. |
+| Two pools, one half empty for timed tests | Not built. The sizes would suit one machine and one mix of tests, and a greedy test would still reach a whole pool. |
+| `GOMAXPROCS` set to a batch's weight | Not built. Nodes would inherit it, and a weight that was measured under it could never rise. |
+| Lanes of four processors, by affinity | Chosen. Go takes `GOMAXPROCS` from the lane. A greedy test reaches only its two or three neighbours, and four cores are just one lane. |
+
+A batch starts when its recorded mean fits into 80% of a lane. Weights that were taken on a crowded machine are too low, so the lane must also have been 15% idle in the last second. That also keeps two clusters from starting in one lane at once.
+
+A keeper process above each batch adopts the nodes that `sluice up` leaves behind, so `/proc` gives the processor time of all that a test has started. A cgroup would need root.
+
+A tier follows from a mark above the test. Both tiers give the flags of the long tests, so a test that nobody has marked runs in full in the gate, and cannot drop out.
+
+Smaller savings:
+
+- Each batch checked that the program was up to date, for a second and under one lock. The runner now builds it once.
+- 119 tests in packages with a shared cluster never use it. The runner finds them by the names that they mention, and starts none for their batches.
+
+A profile of three packages showed no one cost to remove. Nearly half is the kernel's, much of it waking threads on other processors, and the page guard takes 7 to 12% in the nodes and up to as much in PostgreSQL.
+
+### Every run
+
+| Run | Machine | Time | CPU-seconds of the tests | Failed |
+| --- | --- | --- | --- | --- |
+| Gate, with guessed weights and fewer marks | shared, load 200 | 27 min | 22,500 | `TestSortsTogetherLeaveTheReserve`, `TestDamagedMemberCopiesAnew` |
