@@ -1,6 +1,9 @@
 package catalog_test
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -52,5 +55,19 @@ func TestInstallReplacesWhatAnotherReleaseDefined(t *testing.T) {
 	s.Run("UPDATE sluice.release SET steps = steps || '{9_future.sql}'")
 	if err := catalog.Install(t.Context(), db, site); err == nil || !strings.Contains(err.Error(), "later release") {
 		t.Errorf("a shard of a later release gave %v", err)
+	}
+}
+
+// Under a client's role these describe the cluster, and not the backend that runs the script.
+func TestScriptsDoNotAskTheClustersViews(t *testing.T) {
+	names, err := filepath.Glob("sql/*.sql")
+	testcluster.Check(t, err)
+	use := regexp.MustCompile(`(?m)^[^-\n]*(-[^-\n]+)*\b(pg_locks|pg_stat_activity|pg_backend_pid\()`)
+	for _, name := range names {
+		script, err := os.ReadFile(name)
+		testcluster.Check(t, err)
+		if line := use.Find(script); line != nil && name != "sql/6_views_of_activity.sql" {
+			t.Errorf("%s must use pg_lock_status(), pg_stat_get_activity() or sluice.backend_pid() in: %s", name, line)
+		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package rollcall lets one gateway put a question to all the others. Gateways listen for no
+// Package rollcall lets a node put a question to all gateways. Gateways listen for no
 // links, so each keeps a call open to a Board on shard 0's primary, which hands it the questions.
 package rollcall
 

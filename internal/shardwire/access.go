@@ -96,6 +96,9 @@ func UniqueKeyOf(columns []string) UniqueKey {
 	return UniqueKey(crc32.ChecksumIEEE([]byte(strings.Join(columns, "\x00")))%(1<<uniqueKeyBits-1) + 1)
 }
 
+// MixHash adds a value's hash to that of a row. An odd multiplier keeps (a, b) apart from (b, a).
+func MixHash(row, value uint64) uint64 { return row*0x9e3779b97f4a7c15 + value }
+
 // RowOf names a row. The hash covers the table and the values. Values that the key takes as equal must give equal hashes.
 func RowOf(key UniqueKey, hash uint64) Row { return Row(hash<<uniqueKeyBits | uint64(key)) }
 

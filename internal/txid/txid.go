@@ -50,6 +50,12 @@ func NewSeries() Key {
 // PID returns the pid that clients know k's session by.
 func (k Key) PID() uint32 { return uint32(k.Session) & math.MaxInt32 }
 
+// WithPID returns k as a key of work for the session with that pid.
+func (k Key) WithPID(pid uint32) Key {
+	k.Session = k.Session&^math.MaxInt32 | uint64(pid)
+	return k
+}
+
 // Unlisted returns the nth key of k's series for transactions that use up no id.
 func (k Key) Unlisted(n uint64) Key {
 	k.Seq = k.Seq&^numberMask | unlisted | n%unlisted

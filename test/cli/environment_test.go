@@ -60,7 +60,7 @@ func TestBackendOfADeadNodeIsEndedWithoutTheRightToTrace(t *testing.T) {
 	}
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
 	primary, session := c.Primary(t, 0), c.Session(t, 0)
-	backend := session.Int("BEGIN; CREATE TABLE t (); SELECT pid FROM pg_locks WHERE relation = 't'::regclass LIMIT 1")
+	backend := session.Int("BEGIN; CREATE TABLE t (); SELECT pid FROM pg_lock_status() WHERE relation = 't'::regclass LIMIT 1")
 	testcluster.Check(t, local.Signal(syscall.SIGSTOP, primary.PID, backend))
 	testcluster.Check(t, local.Signal(syscall.SIGKILL, primary.PostgresPID, primary.PID))
 	if output, err := exec.Command("setpriv", append(untraced, c.Program, "up", "--dir", c.Dir)...).CombinedOutput(); err != nil {

@@ -22,7 +22,7 @@ func TestACommitThatWasNotReplicatedIsNeverRevealed(t *testing.T) {
 	writer.Run("DROP TABLE IF EXISTS items; CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
 	for range 3 {
 		writer.Run("BEGIN; UPDATE items SET n = n + 1")
-		backend := writer.Int("SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+		backend := writer.Int("SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL AND pg_get_userbyid(usesysid) = current_user")
 		primary := cluster.Primary(t, 0)
 		if !slices.Contains(cluster.PostgresPIDs(primary.Name), backend) {
 			t.Fatalf("process %d is not one of the primary's backends", backend)
@@ -53,7 +53,7 @@ func TestAReadOnItsOwnBackendWaitsForACommitThatHasItsTimestamp(t *testing.T) {
 	prober := cluster.Session(t, 0)
 	writer.Run("DROP TABLE IF EXISTS items; CREATE TABLE items (n int); INSERT INTO items VALUES (0)")
 	writer.Run("BEGIN; UPDATE items SET n = 1")
-	backend := reader.Int("SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename = current_user")
+	backend := reader.Int("SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL AND pg_get_userbyid(usesysid) = current_user")
 	reader.Run("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO items VALUES (0); SELECT sum(n) FROM items")
 	if !slices.Contains(cluster.PostgresPIDs(cluster.Primary(t, 0).Name), backend) {
 		t.Fatalf("process %d is not one of the primary's backends", backend)

@@ -28,7 +28,7 @@ func TestNoActivityShowsATransactionsID(t *testing.T) {
 			}
 		}
 	})
-	for _, texts := range []string{"pg_stat_activity", "pg_stat_get_activity(NULL)", "pg_stat_get_backend_idset() id, pg_stat_get_backend_activity(id) query"} {
+	for _, texts := range []string{"pg_stat_get_activity(NULL)", "pg_stat_get_backend_idset() id, pg_stat_get_backend_activity(id) query"} {
 		var shown string
 		testcluster.Eventually(t, texts+" shows a PREPARE", func() bool {
 			shown = watcher.Run("SELECT coalesce(max(trim(query)), '') FROM %s WHERE query ^@ 'PREPARE'", texts)

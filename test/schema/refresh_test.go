@@ -52,7 +52,7 @@ func TestRefreshRunsCodeOnlyUnderItsOwnersLogin(t *testing.T) {
 	c.Session(t, 1).RunEach("CREATE ROLE owners PASSWORD 'p' ROLE sluice; CREATE ROLE staff IN ROLE owners ROLE sluice; CREATE ROLE guests ROLE sluice",
 		"GRANT ALL ON SCHEMA public TO owners", "SET ROLE owners",
 		"CREATE TABLE t AS SELECT generate_series(1, 9) k", "SELECT create_distributed_table('t', 'k')", onlyAs("owners"),
-		"CREATE FUNCTION login() RETURNS name LANGUAGE sql AS 'SELECT usename FROM pg_stat_activity WHERE pid = pg_backend_pid()'",
+		"CREATE FUNCTION login() RETURNS name LANGUAGE sql AS 'SELECT pg_get_userbyid(usesysid) FROM pg_stat_get_activity(sluice.backend_pid())'",
 		"CREATE MATERIALIZED VIEW far AS SELECT count(*), login() FROM t WITH NO DATA", "CREATE MATERIALIZED VIEW bare AS TABLE t WITH NO DATA",
 		"CREATE MATERIALIZED VIEW near AS SELECT watched(), session_user AS who WITH NO DATA",
 		"CREATE TABLE unrelated (k int); CREATE INDEX ON unrelated (k) WHERE k > watched()")

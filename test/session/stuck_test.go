@@ -15,7 +15,7 @@ func TestAStuckCommitHoldsUpOnlyItsTable(t *testing.T) {
 	reader.Run("table stuck")
 	writer.Run("create table unknown (k int)") // to gateway 1
 	writer.Run("begin; update stuck set k = 2")
-	backend := reader.Int("select pid from pg_locks where relation = 'stuck'::regclass and mode = 'RowExclusiveLock'")
+	backend := reader.Int("select pid from pg_lock_status() where relation = 'stuck'::regclass and mode = 'RowExclusiveLock'")
 	testcluster.Check(t, syscall.Kill(backend, syscall.SIGSTOP))
 	committed := writer.Start("commit")
 	reader.Run("set statement_timeout = 500")

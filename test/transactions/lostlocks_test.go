@@ -10,8 +10,8 @@ import (
 // endBackend ends the backend on shard 0 that has the locks which a condition picks, and waits until they are gone.
 func (s *session) endBackend(locks string) {
 	s.T.Helper()
-	testcluster.Check(s.T, syscall.Kill(s.int("SELECT min(pid) FROM pg_locks WHERE "+locks), syscall.SIGTERM))
-	s.Await("0", s.names.Replace("SELECT count(*) FROM pg_locks WHERE "+locks))
+	testcluster.Check(s.T, syscall.Kill(s.int("SELECT min(pid) FROM pg_lock_status() WHERE "+locks), syscall.SIGTERM))
+	s.Await("0", s.names.Replace("SELECT count(*) FROM pg_lock_status() WHERE "+locks))
 }
 
 // Another transaction changes the row whose lock was lost, and a second one. To show that one would be to show half of it.

@@ -14,8 +14,9 @@ CREATE RULE record AS ON INSERT TO sluice.commits DO INSTEAD INSERT INTO sluice.
     NEW.seq, NEW.tick, NEW.counter, NEW.issued, NEW.attempt, NEW.result);
 GRANT INSERT ON sluice.commits TO PUBLIC;
 
--- A signal would make a commit visible before it is replicated.
-REVOKE EXECUTE ON FUNCTION pg_cancel_backend(integer), pg_terminate_backend(integer, bigint) FROM PUBLIC;
+-- pg_backend_pid() gives the session's pid.
+CREATE FUNCTION sluice.backend_pid() RETURNS integer LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'pg_backend_pid';
+
 -- Whoever knows the name of a prepared statement can replace it.
 REVOKE EXECUTE ON FUNCTION pg_prepared_statement() FROM PUBLIC;
 REVOKE ALL ON pg_prepared_statements FROM PUBLIC;

@@ -14,8 +14,8 @@ CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
 -- The users' relations on which this transaction has more than a reader's lock, dropped ones included.
 CREATE FUNCTION sluice.locked() RETURNS oid[] LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN ARRAY(SELECT DISTINCT relation FROM pg_locks
-    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode <> 'AccessShareLock');
+  RETURN ARRAY(SELECT DISTINCT relation FROM pg_lock_status()
+    WHERE pid = sluice.backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode <> 'AccessShareLock');
 END $$;
 
 -- Takes the cluster's DDL lock, and returns what others committed after the given version.

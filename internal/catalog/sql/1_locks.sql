@@ -4,8 +4,8 @@
 CREATE FUNCTION sluice.strong_locks(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('OID', relation::bigint, 'Mode', mode) ORDER BY relation), '[]') FROM pg_locks
-    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock');
+  RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('OID', relation::bigint, 'Mode', mode) ORDER BY relation), '[]') FROM pg_lock_status()
+    WHERE pid = sluice.backend_pid() AND locktype = 'relation' AND relation >= 16384 AND mode ~ '^(Share|ShareRowExclusive|Exclusive|AccessExclusive)Lock');
 END $$;
 
 -- Takes such locks by Name. If patience is not empty, it waits no longer for each, and then takes none and returns false.
@@ -68,8 +68,8 @@ END;
 
 -- The other backends that keep this one from an advisory lock, by holding it or by being ahead in its queue.
 CREATE FUNCTION sluice.advisory_holders(key bigint[], shared boolean) RETURNS text LANGUAGE sql
-  RETURN (SELECT string_agg(pid::text, ' ') FROM sluice.advisory_rivals(key, shared) WHERE pid <> pg_backend_pid());
+  RETURN (SELECT string_agg(pid::text, ' ') FROM sluice.advisory_rivals(key, shared) WHERE pid <> sluice.backend_pid());
 
 -- Whether this backend keeps others from an advisory lock, and no other holder does.
 CREATE FUNCTION sluice.holds_alone(key bigint[], shared boolean) RETURNS boolean LANGUAGE sql
-  RETURN (SELECT bool_and(pid IS NOT DISTINCT FROM pg_backend_pid()) FROM sluice.advisory_rivals(key, shared) WHERE granted);
+  RETURN (SELECT bool_and(pid IS NOT DISTINCT FROM sluice.backend_pid()) FROM sluice.advisory_rivals(key, shared) WHERE granted);

@@ -8,8 +8,8 @@ SELECT format('%s.%I', relnamespace::regnamespace, relname) AS name, indrelid AS
   coalesce(substring(relname FROM '^sluice_building_(\d{1,10})_')::bigint, 0) AS built
 FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 WHERE indexrelid >= 16384 AND relkind = 'i' AND relnamespace <> 'pg_toast'::regnamespace AND sluice.is_scaffold(relname) AND CASE WHEN relname ^@ 'sluice_building_' THEN true
-  WHEN NOT indisvalid AND NOT relispartition THEN NOT EXISTS (SELECT FROM pg_locks
-    WHERE relation = indrelid AND mode = 'ShareUpdateExclusiveLock' AND granted AND pid <> pg_backend_pid()) END;
+  WHEN NOT indisvalid AND NOT relispartition THEN NOT EXISTS (SELECT FROM pg_lock_status()
+    WHERE relation = indrelid AND mode = 'ShareUpdateExclusiveLock' AND granted AND pid <> sluice.backend_pid()) END;
 
 -- The scaffolds with that value of built. If an index is named, only the others on its table.
 CREATE FUNCTION sluice.list_scaffolds(wanted bigint, beside text, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -76,9 +76,9 @@ END $$;
 CREATE FUNCTION sluice.table_users(index text, among text, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  RETURN (SELECT string_agg(DISTINCT virtualtransaction, ' ') FROM pg_locks l JOIN pg_index ON indrelid = relation AND indexrelid = to_regclass(index)
-    WHERE granted AND pid IS DISTINCT FROM pg_backend_pid() AND (among = '' OR virtualtransaction = ANY (string_to_array(among, ' ')))
-      AND NOT EXISTS (SELECT FROM pg_stat_activity a WHERE a.pid = l.pid AND backend_type = 'autovacuum worker'));
+  RETURN (SELECT string_agg(DISTINCT virtualtransaction, ' ') FROM pg_lock_status() l JOIN pg_index ON indrelid = relation AND indexrelid = to_regclass(index)
+    WHERE granted AND pid IS DISTINCT FROM sluice.backend_pid() AND (among = '' OR virtualtransaction = ANY (string_to_array(among, ' ')))
+      AND NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) a WHERE a.pid = l.pid AND backend_type = 'autovacuum worker'));
 END $$;
 
 -- Makes a scaffold of an index. Writes keep it up to date, since open transactions may still have plans that use it.
@@ -109,7 +109,7 @@ BEGIN
     IF s.attached THEN
       RAISE serialization_failure USING MESSAGE = format('an index of %s is being built', s.relation::regclass);
     ELSIF s.built = 0 AND sluice.own_shard() <> 0
-      AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = s.relation AND mode = 'AccessExclusiveLock') THEN
+      AND EXISTS (SELECT FROM pg_lock_status() WHERE pid = sluice.backend_pid() AND relation = s.relation AND mode = 'AccessExclusiveLock') THEN
       EXECUTE 'DROP INDEX ' || s.name;
     END IF;
   END LOOP;

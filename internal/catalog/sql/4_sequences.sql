@@ -130,7 +130,7 @@ BEGIN
     END;
   END IF;
   RETURN QUERY SELECT substr(sluice.raw_page(relation::regclass::text, 0), 1, 8) FROM pg_lock_status()
-    WHERE CASE WHEN pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'
+    WHERE CASE WHEN pid = sluice.backend_pid() AND locktype = 'relation' AND mode = 'RowExclusiveLock'
       THEN (pg_identify_object('pg_class'::regclass, relation, 0)).type = 'sequence' END;
 END $$;
 
@@ -217,7 +217,7 @@ BEGIN
   PERFORM sluice.authorize(token);
   RETURN (SELECT coalesce(jsonb_agg(DISTINCT sequence::regclass::text), '[]') FROM sluice.column_sequences s
     JOIN sluice.shard_keys k ON k.relation = s.relation AND k.attnum <> s.attnum JOIN pg_class c ON c.oid = s.relation
-    WHERE sequence = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode ~ '^(ShareRow|Access)Exclusive'))
+    WHERE sequence = ANY (ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = sluice.backend_pid() AND mode ~ '^(ShareRow|Access)Exclusive'))
       AND EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM sluice.user_schemas)
         AND strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), lower(relname)) > 0));
 END $$;

@@ -44,8 +44,8 @@ END $$;
 -- A shard that has not followed it must not write what those constraints cover.
 CREATE FUNCTION sluice.check_unfollowed(constraints oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF EXISTS (SELECT FROM pg_constraint, unnest(ARRAY[conrelid, confrelid]) AS covered, pg_locks
-    WHERE oid = ANY (constraints) AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+  IF EXISTS (SELECT FROM pg_constraint, unnest(ARRAY[conrelid, confrelid]) AS covered, pg_lock_status()
+    WHERE oid = ANY (constraints) AND pid = sluice.backend_pid() AND mode = 'RowExclusiveLock'
       AND (relation = covered OR covered IN (SELECT relid FROM pg_partition_ancestors(relation))))
   THEN
     RAISE feature_not_supported USING HINT = 'Grant USAGE on that schema to the caller, or use SET CONSTRAINTS ALL.',

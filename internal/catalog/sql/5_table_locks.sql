@@ -9,7 +9,7 @@ BEGIN
       SELECT (SELECT key FROM sluice.objects WHERE key LIKE 'r%' AND description ->> 'Name' = relname::text COLLATE "default"
           AND description ->> 'Schema' = (SELECT nspname::text COLLATE "default" FROM pg_namespace WHERE oid = relnamespace) LIMIT 1)
         FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p', 'v', 'm', 'f') OFFSET 0) AS described
-    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
+    WHERE pid = sluice.backend_pid() AND locktype = 'relation' AND relation >= 16384 AND key IS NOT NULL;
 END $$;
 
 -- The OIDs by which gateways' claims may know a locked relation: its own and its ancestors'. It is null if it has just been renamed,
@@ -96,7 +96,7 @@ END $$;
 CREATE FUNCTION sluice.tell_table_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RAISE INFO 'locked %', array_to_string(ARRAY(SELECT concat(mode, ':', encode(nullif(sluice.claimed_as(relation), '') || oidsend(relation), 'hex')) FROM pg_lock_status()
-    WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode <> 'AccessShareLock'
+    WHERE pid = sluice.backend_pid() AND relation >= 16384 AND mode <> 'AccessShareLock'
       AND (SELECT relpersistence = 't' FROM pg_class WHERE oid = relation) IS NOT TRUE), ' ') USING ERRCODE = 'SL0CK';
   RETURN sluice.tell_strong_locks();
 END $$;

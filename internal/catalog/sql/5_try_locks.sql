@@ -15,7 +15,7 @@ END $$;
 -- It gives false, or fails. As it is strict, it is not even planned for a session without a keeper.
 CREATE FUNCTION sluice.check_keeper(key bigint[], shared boolean, keeper integer) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED
   RETURN CASE WHEN EXISTS (SELECT FROM sluice.advisory_rivals(key, false) WHERE granted AND pid = keeper)
-      AND NOT EXISTS (SELECT FROM sluice.advisory_rivals(key, shared) WHERE granted AND pid IS DISTINCT FROM keeper AND pid IS DISTINCT FROM pg_backend_pid())
+      AND NOT EXISTS (SELECT FROM sluice.advisory_rivals(key, shared) WHERE granted AND pid IS DISTINCT FROM keeper AND pid IS DISTINCT FROM sluice.backend_pid())
     THEN sluice.refuse_own_lock() ELSE false END;
 
 CREATE FUNCTION sluice.failed_try(key bigint[], shared boolean) RETURNS boolean LANGUAGE sql STRICT PARALLEL RESTRICTED

@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,6 +78,7 @@ type Locks struct {
 	session *txn.Txn
 	probes  chan shardwire.Probe
 	lingers atomic.Bool
+	awaited atomic.Pointer[awaited]
 	// mu guards the rest against the timer, which ends lingering.
 	mu    sync.Mutex
 	timer *time.Timer
@@ -123,6 +126,28 @@ func (l *Locks) Backend() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.backend
+}
+
+// awaited is a lock that has been tried in vain.
+type awaited struct {
+	Lock
+	since time.Time
+}
+
+// Awaited returns the lock that the session is waiting for, or no key. Any goroutine may ask, and l may be nil.
+func (l *Locks) Awaited() (key []int64, shared bool, since time.Time) {
+	if l == nil {
+		return nil, false, since
+	}
+	w := l.awaited.Load()
+	if w == nil {
+		return nil, false, since
+	}
+	for part := range strings.SplitSeq(w.Key, ",") {
+		n, _ := strconv.ParseInt(strings.Trim(part, "' "), 10, 64) // PostgreSQL has taken it
+		key = append(key, n)
+	}
+	return key, w.Shared, w.since
 }
 
 // LastHolder returns a timestamp that is no earlier than the commits of all who held the session's locks before it.
@@ -183,9 +208,11 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
 	search := l.newSearch()
+	defer l.awaited.Store(nil)
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		got, err := l.try(o, lock)
 		if !got && wait && err == nil {
+			l.awaited.Store(&awaited{lock, search.began})
 			err = l.search(search, lock)
 		}
 		if len(l.held) == 0 {
@@ -208,7 +235,7 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 		l.open(o)
 	}
 	l.txn.SetSettings(o.Settings)
-	row, err := l.ask(lock.call("pg_try_advisory_lock") + ", pg_catalog.pg_backend_pid()")
+	row, err := l.ask(lock.call("pg_try_advisory_lock") + ", sluice.backend_pid()")
 	if err == nil && row[0] == "t" {
 		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
 			l.close()
@@ -298,7 +325,7 @@ func (l *Locks) confirm() error {
 }
 
 func (l *Locks) open(o txn.Options) {
-	o.ID.Key, o.Level = txid.NewSeries(), txn.ReadCommitted
+	o.ID.Key, o.Level = txid.NewSeries().WithPID(o.ID.PID()), txn.ReadCommitted
 	l.txn = l.keeper.txns.NewTxn(nil, nil)
 	l.txn.OnProbe(l.probedThroughLocks)
 	l.txn.Begin(o)

@@ -57,6 +57,7 @@ func (c *change) runIn(t *txn.Txn, options txn.Options, work func(*change) error
 		var session [8]byte
 		_, _ = rand.Read(session[:]) // documented never to fail
 		options.ID.Issued, options.ID.Session = c.Options.ID.Issued, binary.BigEndian.Uint64(session[:])
+		options.ID.Key = options.ID.WithPID(c.Options.ID.PID())
 	}
 	t.Begin(options)
 	for {

@@ -88,7 +88,7 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 	case physical.Candidates:
 		return argument{value: strconv.AppendInt(nil, e.candidates, 10)}, nil
 	case physical.BackendPID:
-		return argument{value: []byte(env.Host.BackendPID())}, nil
+		return argument{value: strconv.AppendUint(nil, uint64(env.Host.BackendPID()), 10)}, nil
 	case physical.TransactionTime:
 		return timeArgument(env.Host.TransactionTime()), nil
 	case physical.StatementTime:

@@ -75,9 +75,11 @@ func (x *Executor) askAfterFailure(env *Env, statement shardwire.Statement) erro
 
 // outside returns the Request that runs a statement for the session, outside its transaction.
 func (e *Env) outside(statement shardwire.Statement) shardwire.Request {
-	return shardwire.Request{
+	r := shardwire.Request{
 		Role: e.Role, Settings: e.Settings, LockTimeout: e.LockTimeout, Schema: e.Catalog.Version, Statements: []shardwire.Statement{statement},
 	}
+	r.Attempt.Key = r.Attempt.WithPID(e.Host.BackendPID())
+	return r
 }
 
 // describedSQL returns the text that shard 0 describes for p.

@@ -123,7 +123,7 @@ type Host interface {
 	Stage() *boundary.Queue
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
-	BackendPID() string
+	BackendPID() uint32
 	Setting(name string) string
 	// Session returns shardwire.Times.Session.
 	Session() string

@@ -162,8 +162,7 @@ func (r *Run) turn(t *plan.Turn) uint64 {
 		if !ok || len(hashes) != 1 {
 			return 0
 		}
-		// An odd multiplier keeps (a, b) apart from (b, a).
-		turn = turn*0x9e3779b97f4a7c15 + hashes[0]
+		turn = shardwire.MixHash(turn, hashes[0])
 	}
 	return cmp.Or(turn, 1)
 }

@@ -40,19 +40,14 @@ type analysis struct {
 	// unsearched, unless nil, is a table that reach does not count as read by the statement itself.
 	unsearched *scope.Source
 	// clockTexts are the constants that may be times, until the statement is settled.
-	clockTexts []*pg.A_Const
-	// ownPID says that pg_backend_pid() is left to the backend, since the statement looks for it among backends.
-	ownPID             bool
+	clockTexts         []*pg.A_Const
 	effect             shardwire.Effect
 	modifies, asksTime bool
 }
 
-var backendViews = []string{"pg_stat_activity", "pg_locks", "pg_stat_ssl"}
-
 func (s source) analyze(node *pg.Node) (*analysis, error) {
 	a := &analysis{source: s, node: node}
 	tree.ShareSources(node)
-	a.ownPID = tree.Any(node, func(n *pg.Node) bool { return slices.Contains(backendViews, n.GetRangeVar().GetRelname()) })
 	a.rewritten = a.supply(node)
 	a.rewritten = a.sumEstimates(node) || a.rewritten
 	a.rewritten = showOwnText(node) || a.rewritten

@@ -77,7 +77,7 @@ func (s source) specialSelect(node *pg.Node) (Statement, error) {
 	}
 	name := gatewayFunction(target.Val)
 	args, ok := argumentValues(target.Val)
-	if name == "" || !ok || len(q.TargetList) > 1 {
+	if name == "" || !ok || len(q.TargetList) > 1 || signalsSession(target.Val) && len(args) != 1 {
 		return nil, nil
 	}
 	if len(args) != gatewayFunctions[name] {
@@ -101,6 +101,12 @@ func gatewayFunction(n *pg.Node) string {
 	return signalFunctions[tree.Builtin(n)]
 }
 
+// signalsSession reports whether n calls one of those that shard 0 can run too.
+func signalsSession(n *pg.Node) bool {
+	name := tree.Builtin(n)
+	return name == "pg_cancel_backend" || name == "pg_terminate_backend"
+}
+
 func argumentValues(call *pg.Node) ([]physical.Value, bool) {
 	var values []physical.Value
 	for _, arg := range call.GetFuncCall().GetArgs() {
@@ -117,7 +123,7 @@ func argumentValues(call *pg.Node) ([]physical.Value, bool) {
 func (s source) checkCall(n *pg.Node) error {
 	name := tree.Builtin(n)
 	switch {
-	case name == "set_config", gatewayFunction(n) != "", s.changesSchema(n):
+	case name == "set_config", gatewayFunction(n) != "" && !signalsSession(n), s.changesSchema(n):
 		_, name = tree.Name(n.GetFuncCall().Funcname)
 		return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "%s cannot be part of a larger statement", name)
 	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_"):

@@ -129,7 +129,7 @@ func (a *analysis) supplied(node *pg.Node) *pg.Node {
 			return a.feedPosition()
 		case name == "pg_client_encoding":
 			return tree.Expr("$1::name", a.param(physical.Arg{Source: physical.Setting, View: "client_encoding"}))
-		case name == "pg_backend_pid" && !a.ownPID:
+		case name == "pg_backend_pid":
 			return tree.Expr("$1::int4", a.param(physical.Arg{Source: physical.BackendPID}))
 		case gatewayFunction(node) == "transaction_id":
 			a.foreign = true

@@ -95,6 +95,9 @@ func (s *session) unlockAll() {
 func (s *session) needLocks() {
 	if s.locks == nil {
 		s.locks = s.server.locks.NewLocks(s.txn)
+		s.monitor.mu.Lock()
+		defer s.monitor.mu.Unlock()
+		s.monitor.locks = s.locks
 	}
 }
 
@@ -156,6 +159,7 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 	if err := s.txn.Pay(); err != nil {
 		return nil, err
 	}
+	s.monitor.showQuery(p.statement.text) // and not that of the key
 	s.needLocks()
 	if !a.Unlock {
 		got, err := s.lock(lock, !a.Try)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
@@ -121,6 +122,10 @@ func (s *session) equip(conn net.Conn) {
 	config := &s.server.config
 	s.out, s.replay.input = config.Budget.NewOutput(conn), config.Budget.NewInput(config.Limits.KeptInput)
 	s.conn = s.out.Client()
+	if secure, ok := conn.(*tls.Conn); ok {
+		state := secure.ConnectionState()
+		s.tlsVersion, s.tlsCipher = state.Version, state.CipherSuite
+	}
 	s.txn = config.Txns.NewTxn(s.out, s.replay.input)
 	s.env = execute.NewEnv(s.txn, s.user, host{s})
 	s.env.Context, s.monitor.cancel = context.WithCancelCause(context.Background())

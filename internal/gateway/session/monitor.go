@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -64,6 +65,9 @@ type activity struct {
 	retries            int
 	isolation          string
 	application, query string
+	// asked is when its last batch arrived.
+	asked time.Time
+	locks *advisory.Locks
 }
 
 // interrupt fails the running statement with cause, or ends the session if that is fatal.
@@ -173,7 +177,7 @@ func (s *session) startBatch() {
 		s.tx.idle += s.work.arrived.Sub(m.since)
 		s.replay.state.tx.idle = s.tx.idle
 	}
-	m.active, m.since, m.rested = true, s.work.arrived, false
+	m.active, m.since, m.asked, m.rested = true, s.work.arrived, s.work.arrived, false
 	s.setAlarmLocked(time.Time{}, nil)
 }
 
@@ -258,6 +262,12 @@ func (s *session) showLocked() {
 	}
 	m.id, m.began, m.failed, m.isolation = s.id, s.tx.began, s.tx.failed, s.tx.isolation
 	m.application = s.settings.Current.ApplicationName
+}
+
+func (m *monitor) showQuery(sql string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.query = sql
 }
 
 func (m *monitor) retried() {

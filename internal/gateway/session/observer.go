@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -83,23 +81,6 @@ func (a activity) state() string {
 		return "idle in transaction"
 	}
 	return "idle"
-}
-
-// signal interrupts another session of this gateway, and reports whether there is one with that pid.
-func (o observer) signal(pid string, cause error) (bool, error) {
-	n, err := strconv.ParseInt(strings.TrimSpace(pid), 10, 32)
-	if err != nil {
-		return false, sqlerr.New("22P02", `invalid input syntax for type integer: "%s"`, pid)
-	}
-	other := o.server.session(uint32(n))
-	switch {
-	case other == nil:
-		return false, nil
-	case !o.oversees(other):
-		return false, sqlerr.New("42501", "permission denied to signal a session of another role")
-	}
-	other.interrupt(cause)
-	return true, nil
 }
 
 func (o observer) oversees(other *session) bool {

@@ -43,7 +43,9 @@ type session struct {
 	conn   *boundary.Client
 	// client and local are the ends of the connection.
 	client, local net.Addr
-	key           login.Key
+	// These are zero without TLS.
+	tlsVersion, tlsCipher uint16
+	key                   login.Key
 	// user is the present name of the role that logged in. Other sessions may read only its OID.
 	user    string
 	userOID uint32

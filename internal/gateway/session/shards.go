@@ -103,6 +103,7 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) (me
 		st.Access = st.Access.OnlyCatalogs()
 	}
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, LockTimeout: v.LockTimeout, Statements: []shardwire.Statement{st}}
+	request.Attempt.Key = request.Attempt.WithPID(s.key.PID)
 	cluster := s.server.config.Shards
 	read := func(ctx context.Context, shard int) (err error) {
 		messages, _, err = cluster.ReadWithin(ctx, s.env.Patience, shard, request)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/meter"
+	"github.com/sluicedb/sluice/internal/overview"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -23,11 +24,20 @@ const (
 )
 
 func (srv *Server) answerGateway(question string) json.RawMessage {
-	if question == resetStatements {
+	var answer any
+	switch signal, isSignal := overview.SignalIn(question); {
+	case isSignal:
+		answer = srv.deliver(signal)
+	case question == overview.AskSessions:
+		answer = srv.listSessions()
+	case question == resetStatements:
 		srv.shapes.Reset()
+		fallthrough
+	default:
+		answer = append([]meter.Timing{}, srv.shapes.Timings()...) // never null
 	}
-	answer, _ := json.Marshal(append([]meter.Timing{}, srv.shapes.Timings()...)) // never null, and numbers and strings cannot fail
-	return answer
+	text, _ := json.Marshal(answer) // numbers and strings cannot fail
+	return text
 }
 
 // surveyLimit is how long a view waits for other nodes.

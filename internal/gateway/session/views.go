@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"encoding/json"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,8 +13,8 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// maxShownQuery is how much of a statement the views show, and an idle session keeps.
-const maxShownQuery = 512
+// maxShownQuery is how much of a statement the views show, and an idle session keeps. It is PostgreSQL's default.
+const maxShownQuery = 1023
 
 // functions has the types of the functions in schema sluice that the session answers.
 var functions = map[string]struct{ argument, result uint32 }{
@@ -54,10 +53,8 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 		return nil, err
 	case c.Function == "transaction_outcome":
 		return s.outcome(*arg)
-	case c.Function == "cancel_session":
-		return s.observer().signal(*arg, errCanceled)
 	}
-	return s.observer().signal(*arg, errTerminated)
+	return s.signal(*arg, c.Function == "terminate_session")
 }
 
 func (s *session) outcome(text string) (string, error) {
@@ -138,7 +135,7 @@ func (h host) feedPosition() ([]byte, error) {
 func (h host) TransactionTime() time.Time { return h.tx.began }
 func (h host) StatementTime() time.Time   { return h.work.arrived }
 func (h host) TransactionID() string      { return h.idText() }
-func (h host) BackendPID() string         { return strconv.Itoa(int(h.key.PID)) }
+func (h host) BackendPID() uint32         { return h.key.PID }
 
 func (h host) Setting(name string) string {
 	value, _ := h.known(h.settings.Current, name)

@@ -14,6 +14,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 // Read runs statements on one shard's latest state, outside any client's transaction, rolls
 // back, and returns all their messages and the shard's schema version. It repeats them through
 // a failover until ctx ends. The caller sets Statements and perhaps Role (empty is the
-// node's superuser), Settings and Schema; attempt.ErrStaleSchema reports another version than Schema.
+// node's superuser), Settings, Schema and the pid of the session that waits; attempt.ErrStaleSchema reports another version than Schema.
 func (c *Cluster) Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
 	return c.read(ctx, ctx, shard, r)
 }
@@ -114,7 +115,7 @@ func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {
 }
 
 func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
-	r.Then, r.Attempt.Session = shardwire.Release, rand.Uint64()
+	r.Then, r.Attempt.Key = shardwire.Release, txid.Key{Session: rand.Uint64()}.WithPID(cmp.Or(r.Attempt.PID(), rand.Uint32()>>1))
 	var done shardwire.Done
 	err := c.persist(waiting, shard, func(l *Link) (err error) {
 		r.Term, r.Clock = l.Term, c.Clock()

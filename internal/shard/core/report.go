@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -74,6 +75,38 @@ func (c *Core) Waits(now time.Duration) (list []shardwire.Wait) {
 		}
 	}
 	return list
+}
+
+// Standing is a branch as the views of locks need it.
+type Standing struct {
+	Attempt txid.Attempt
+	Xid     uint64
+	// Keeper says that it holds a session's advisory locks, and Ending that its fate is settled.
+	Keeper, Ending bool
+	// Behind are those that it waits for in the node, from Since on. If it is Parked, that is for a lock in PostgreSQL.
+	Behind []*Branch
+	Since  time.Duration
+	Parked bool
+	// Turn is the one that it queues for, or zero.
+	Turn shardwire.Row
+}
+
+// Standing describes a branch.
+func (c *Core) Standing(b *Branch) Standing {
+	s := Standing{Attempt: b.attempt(), Xid: b.txn.work.Xid, Ending: b.hungUp, Since: b.wait.Since}
+	if b.entry != nil {
+		s.Xid, s.Ending = b.entry.Xid, b.entry.State != commit.Proposed
+	}
+	s.Keeper = c.keepers[s.Attempt.Key] == b
+	switch {
+	case b.wait.On.Kind == waits.Row:
+		s.Behind, s.Turn = c.blockers(b), shardwire.Row(b.wait.On.ID)
+	case b.state == parked || b.parking.wanted:
+		s.Behind, s.Since, s.Parked = slices.Clone(b.parking.blockers), b.parking.since, true
+	case b.state == reserving || b.state == announcing:
+		s.Behind = slices.Clone(b.search.blockers)
+	}
+	return s
 }
 
 func (b *Branch) attempt() txid.Attempt {

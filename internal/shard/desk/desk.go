@@ -22,6 +22,7 @@ type Port int
 const (
 	Sequences Port = 1 + iota
 	Callbacks
+	Lookout
 )
 
 const (

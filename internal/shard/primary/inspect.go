@@ -25,6 +25,7 @@ type inspection struct {
 	pids   []int
 	// helpers are the backend's parallel workers.
 	helpers []int
+	awaited tableWait
 }
 
 // slow and inspect need t.mu.
@@ -80,14 +81,17 @@ type lockWait struct {
 	Blockers []int
 	// Leader is zero unless it is a parallel worker.
 	Leader int
+	Table  *tableWait
 }
 
 func (t *term) askAbout(batch map[int]inspection) error {
 	// Whoever extends a table or holds a page lets go without waiting for any transaction, so such a wait is in no cycle.
 	rows, _ := t.db.Query(t.ctx, `
+		WITH queued AS MATERIALIZED (SELECT pid, relation::int8, mode FROM pg_lock_status() WHERE NOT granted)
 		SELECT pid, backend_xmin IS NOT NULL, coalesce(wait_event, ''),
-			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_blocking_pids(pid) END, coalesce(leader_pid, 0)
-		FROM pg_stat_get_activity(NULL) WHERE coalesce(leader_pid, pid) = ANY ($1) OR wait_event IN ('transactionid', 'tuple')`, slices.Collect(maps.Keys(batch)))
+			CASE WHEN wait_event_type = 'Lock' AND wait_event NOT IN ('extend', 'page') THEN pg_sluice.backend_blocking_pids(pid) END, coalesce(leader_pid, 0),
+			CASE WHEN wait_event = 'relation' THEN (SELECT to_json(q) FROM queued q WHERE q.pid = a.pid LIMIT 1) END
+		FROM pg_stat_get_activity(NULL) a WHERE coalesce(leader_pid, pid) = ANY ($1) OR wait_event IN ('transactionid', 'tuple')`, slices.Collect(maps.Keys(batch)))
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[lockWait])
 	byPID := map[int]lockWait{}
 	for _, w := range found {
@@ -103,7 +107,9 @@ func (t *term) askAbout(batch map[int]inspection) error {
 			continue
 		}
 		seen.HasSnapshot, seen.Blocked = w.HasSnapshot, len(w.Blockers) > 0
-		seen.OnTable = w.Event == "relation"
+		if seen.OnTable = w.Event == "relation"; w.Table != nil {
+			seen.awaited = *w.Table
+		}
 		if seen.pids = w.Blockers; w.Event == "tuple" {
 			seen.pids = rowHolders(w, byPID, map[int]bool{})
 		}
@@ -137,6 +143,9 @@ func (t *term) inspected(seen *inspection) {
 	}
 	// A step is never bound, but one that waits for a row has its snapshot.
 	seen.WasBound = seen.WasBound || b.job.isStep && seen.Blocked && !seen.OnTable
+	if seen.Blocked {
+		b.awaited = seen.awaited
+	}
 	if seen.helpers != nil {
 		b.job.helpers = seen.helpers
 	}

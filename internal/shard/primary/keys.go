@@ -20,7 +20,7 @@ const selectKeys = `SELECT CASE WHEN pg_catalog.pg_stat_get_xact_tuples_inserted
 	FROM (SELECT relation, updated, pg_catalog.sum(updated) OVER () AS total, NOT pg_catalog.current_setting('track_counts')::pg_catalog.bool AS uncounted,
 			pg_catalog.oidsend(COALESCE(pg_catalog.pg_partition_root(relation)::pg_catalog.oid, relation)) AS root
 		FROM pg_catalog.pg_lock_status(), pg_catalog.pg_stat_get_xact_tuples_updated(relation) updated
-		WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' AND relation OPERATOR(pg_catalog.>=) 16384) written
+		WHERE pid OPERATOR(pg_catalog.=) sluice.backend_pid() AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' AND relation OPERATOR(pg_catalog.>=) 16384) written
 	WHERE (SELECT pg_catalog.bool_or(indisunique OR indisexclusion) FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) relation)`
 
 // countUpdate follows a statement's CommandComplete.

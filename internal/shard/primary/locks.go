@@ -18,10 +18,10 @@ import (
 const selectLocks = `SELECT mode, pg_catalog.oidsend(classid) OPERATOR(pg_catalog.||) pg_catalog.oidsend(objid) OPERATOR(pg_catalog.||) pg_catalog.int2send(objsubid),
 	sluice.emptied(CASE WHEN mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock' THEN relation END),
 	sluice.claimed_as(relation)
-	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+	FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) sluice.backend_pid()
 	AND (locktype OPERATOR(pg_catalog.=) 'advisory' OR relation OPERATOR(pg_catalog.>=) 16384 AND mode OPERATOR(pg_catalog.<>) 'AccessShareLock'
 		AND (SELECT relpersistence OPERATOR(pg_catalog.=) 't' FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) relation) IS NOT TRUE)
-	OR CASE WHEN pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+	OR CASE WHEN pid OPERATOR(pg_catalog.=) sluice.backend_pid()
 		AND (relation OPERATOR(pg_catalog.=) ANY ('{1260, 1261, 2964}') AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock'
 			OR locktype OPERATOR(pg_catalog.=) 'virtualxid'
 			AND (pg_catalog.pg_stat_get_xact_tuples_updated(1214) OPERATOR(pg_catalog.+) pg_catalog.pg_stat_get_xact_tuples_updated(1262)) OPERATOR(pg_catalog.>) 0)

@@ -16,7 +16,7 @@ func lockAgain(function string) string {
 		WHEN shared THEN pg_catalog.%[1]s_shared(high, low)::pg_catalog.text ELSE pg_catalog.%[1]s(high, low)::pg_catalog.text END)
 		FROM (SELECT objsubid OPERATOR(pg_catalog.=) 1, mode OPERATOR(pg_catalog.=) 'ShareLock', classid::pg_catalog.int4, objid::pg_catalog.int4,
 				pg_catalog.int8or(pg_catalog.int8shl(classid::pg_catalog.int8, 32), objid::pg_catalog.int8)
-			FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND locktype OPERATOR(pg_catalog.=) 'advisory'
+			FROM pg_catalog.pg_lock_status() WHERE pid OPERATOR(pg_catalog.=) sluice.backend_pid() AND locktype OPERATOR(pg_catalog.=) 'advisory'
 			OFFSET 0) held (whole, shared, high, low, key)`, function)
 }
 

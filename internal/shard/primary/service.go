@@ -21,6 +21,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/overview"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
@@ -127,6 +128,7 @@ func (s *Service) Register(mux *link.Mux) {
 	})
 	handleCall(s, mux, shardwire.MethodResolve, (*term).resolve)
 	handleCall(s, mux, shardwire.MethodActivity, (*term).activity)
+	handleCall(s, mux, overview.MethodLocks, (*term).listLocks)
 	handleCall(s, mux, shardwire.MethodLookup, (*term).lookup)
 	handleCall(s, mux, shardwire.MethodPin, (*term).pin)
 	handleCall(s, mux, split.MethodSeal, (*term).seal)

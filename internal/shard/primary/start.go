@@ -64,6 +64,7 @@ func (t *term) start() error {
 		{"check whose data this is", t.assume},
 		{"follow the WAL", t.startExaminer},
 		{"open the desk for calls", t.openOrders},
+		{"open the desk for views", t.openLookout},
 		{"start the core", t.startCore},
 		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},

@@ -1,0 +1,88 @@
+package session
+
+import (
+	"crypto/tls"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/overview"
+	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+)
+
+// listSessions is this gateway's part of pg_stat_activity.
+func (srv *Server) listSessions() []overview.Session {
+	list := []overview.Session{}
+	for _, s := range srv.all() {
+		s.monitor.mu.Lock()
+		a := s.monitor.activity
+		s.monitor.mu.Unlock()
+		row := overview.Session{
+			PID: s.key.PID, Role: s.userOID, Application: a.application, Connected: a.connected, Began: a.began, Asked: a.asked,
+			Changed: a.since, State: a.state(), Query: shorten(a.query), Encryption: encryptionOf(s.tlsVersion, s.tlsCipher),
+		}
+		if a.active && a.began.IsZero() {
+			row.Began = a.asked
+		}
+		if tcp, ok := s.client.(*net.TCPAddr); ok {
+			row.Address, row.Port = tcp.IP.String(), tcp.Port
+		}
+		if key, shared, since := a.locks.Awaited(); key != nil {
+			row.Awaits = overview.AdvisoryWait(key, shared, since)
+		}
+		list = append(list, row)
+	}
+	return list
+}
+
+func encryptionOf(version, cipher uint16) overview.Encryption {
+	if version == 0 {
+		return overview.Encryption{}
+	}
+	e := overview.Encryption{On: true, Version: strings.Replace(tls.VersionName(version), " ", "v", 1), Cipher: tls.CipherSuiteName(cipher), Bits: 256}
+	if strings.Contains(e.Cipher, "_128_") {
+		e.Bits = 128
+	}
+	return e
+}
+
+// deliver answers a Signal.
+func (srv *Server) deliver(signal overview.Signal) overview.Receipt {
+	s := srv.session(signal.PID)
+	switch {
+	case s == nil:
+		return overview.Receipt{}
+	case s.userOID != signal.Role:
+	case signal.Terminate:
+		s.interrupt(errTerminated)
+	default:
+		s.interrupt(errCanceled)
+	}
+	return overview.Receipt{Role: s.userOID}
+}
+
+// signal interrupts a session, and reports whether there is one with that pid.
+// The usual case needs no shard, since those may be what is stuck.
+func (s *session) signal(pid string, terminate bool) (bool, error) {
+	n, err := strconv.ParseInt(strings.TrimSpace(pid), 10, 32)
+	if err != nil {
+		return false, sqlerr.New("22P02", `invalid input syntax for type integer: "%s"`, pid)
+	}
+	if other := s.server.session(uint32(n)); other != nil && s.observer().oversees(other) {
+		s.server.deliver(overview.Signal{PID: uint32(n), Terminate: terminate, Role: other.userOID})
+		return true, nil
+	}
+	sql := "SELECT pg_catalog.pg_cancel_backend($1) WHERE true" // a bare call would come back here
+	if terminate {
+		sql = "SELECT pg_catalog.pg_terminate_backend($1) WHERE true"
+	}
+	messages, err := s.collect(sql, []uint32{pgtype.Int4OID}, pgwire.TextBind(pid))
+	if err != nil {
+		return false, err
+	}
+	rows, err := pgwire.Rows(messages)
+	return err == nil && string(rows[0][0]) == "t", err
+}
