@@ -1,6 +1,7 @@
 package movein_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -58,6 +59,73 @@ func TestPasswordsAndSettingsGoBack(t *testing.T) {
 	old.Want("|f|f; "+md5+"|2999; 0", `SELECT rolpassword, rolcreaterole, rolreplication FROM pg_authid WHERE rolname = 'leaver';
 		SELECT rolpassword, extract(year FROM rolvaliduntil) FROM pg_authid WHERE rolname = 'dated'; SELECT count(*) FROM pg_db_role_setting WHERE setrole = 'after'::regrole`)
 	dialAs(t, m.to, "app").Fails("42501", "SELECT sluice.declared_roles()")
+}
+
+// stalledBack starts --back, and returns once it has compared every table. The last, gate, is read on the old server until resume.
+func (m move) stalledBack(old testcluster.Session) (resume func() (said string)) {
+	keeper := testcluster.Dial(m.t, m.from)
+	keeper.Run("BEGIN; REINDEX INDEX gate_pkey") // a lock on the table would hold up an earlier step
+	_, wait := m.until("switched", "--back", "--jobs", "1")
+	old.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND query ~ '^SELECT count.*gate'")
+	return func() string {
+		keeper.Run("ROLLBACK")
+		return wait()
+	}
+}
+
+func TestTheWayBackNoticesAMigrationAfterItsComparison(t *testing.T) {
+	m, old, cluster := start(t, `CREATE TYPE mood AS ENUM ('up', 'down'); CREATE TABLE a (id int PRIMARY KEY, x int, y int, m mood); INSERT INTO a VALUES (1, 5, 7, 'up');
+		CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE gate (id int PRIMARY KEY)`, "SELECT create_distributed_table('a', 'id');")
+	m.must("--switch")
+	// Each undoes itself when it is run again.
+	for _, migration := range []string{
+		"ALTER TABLE a ALTER x TYPE int USING -x",
+		"ALTER TABLE a RENAME x TO z; ALTER TABLE a RENAME y TO x; ALTER TABLE a RENAME z TO y",
+		"ALTER TYPE mood RENAME VALUE 'up' TO 'odd'; ALTER TYPE mood RENAME VALUE 'down' TO 'up'; ALTER TYPE mood RENAME VALUE 'odd' TO 'down'",
+	} {
+		resume := m.stalledBack(old)
+		cluster.Run(migration)
+		if said := resume(); !strings.Contains(said, "a migration has changed") {
+			t.Fatalf("after %s: %s", migration, said)
+		}
+		cluster.Run(migration)
+	}
+
+	cluster.Run("DROP TABLE b; CREATE TABLE b (id int PRIMARY KEY)")
+	resume := m.stalledBack(old)
+	cluster.RunEach("TRUNCATE b", "INSERT INTO b VALUES (2)")
+	if said := resume(); !strings.Contains(said, "switched back") {
+		t.Fatal(said)
+	}
+	old.Want("1|5|7|up; 2", "TABLE a; TABLE b")
+	cluster.Fails("25006", "CREATE TABLE c (id int)", "ALTER TABLE a ALTER x TYPE int USING 0", "DROP TABLE b", "CREATE ROLE late", "SELECT 1 INTO d")
+	m.must("--finish")
+	cluster.Run("CREATE TABLE c (id int)")
+}
+
+func TestAnImportOfTheLastReleaseGoesOn(t *testing.T) {
+	const page = `E'\n\n<a/>'::xml`
+	m, old, cluster := start(t, "CREATE TABLE t (id serial PRIMARY KEY, one xml, many xml[])", "")
+	asItWas := func() {
+		cluster.Run(`UPDATE sluice_import.state SET script = (script::jsonb - 'ClusterRoles')::json,
+			tables = replace(replace(replace(tables::text, '"XML":null', '"XML":false'), '"XML":[[]]', '"XML":true'), '"XML":[[0]]', '"XML":false')::json`)
+		cluster.Want("t", `SELECT tables::text ~ '"XML":true' FROM sluice_import.state`)
+	}
+	m.pause()
+	asItWas()
+	old.Run("INSERT INTO t (one, many) VALUES (%s, ARRAY[%[1]s])", page)
+	m.must("--switch")
+	cluster.Want(old.Run("TABLE t"), "TABLE t")
+
+	asItWas()
+	old.Run(`SET session_replication_role = replica; SET application_name = 'sluice import'; REVOKE EXECUTE ON FUNCTION lo_create FROM PUBLIC;
+		DO $$ BEGIN EXECUTE format('COMMENT ON FUNCTION sluice_import.frozen IS %L',
+			obj_description('sluice_import.frozen'::regproc, 'pg_proc')::jsonb || '{"Name": "", "Undo": "GRANT EXECUTE ON FUNCTION lo_create TO PUBLIC"}'); END $$; RESET ALL`)
+	m.must("--back")
+	old.Want("t; 2", "SELECT has_function_privilege('public', 'lo_create(oid)', 'EXECUTE'); SELECT nextval('t_id_seq')")
+	asItWas()
+	m.must("--finish")
+	cluster.Want("0", traces)
 }
 
 func TestTheLimitsOfASequenceGoBack(t *testing.T) {

@@ -50,6 +50,7 @@ CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRI
   SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM sluice.authorize(token);
+  PERFORM pg_sluice.check_import_fence();
   PERFORM sluice.refuse(format('%I would be unlogged or temporary, which is not supported', relname),
       'Use an ordinary table or sequence. Unlogged data would be lost at each failover, and sessions share backends.')
     FROM pg_class WHERE oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');

@@ -31,3 +31,13 @@ CREATE FUNCTION pg_sluice.keep_suspended(constraint_oid oid) RETURNS void LANGUA
   UPDATE pg_trigger SET tgenabled = 'D' WHERE oid IN (TABLE made);
 $$;
 REVOKE EXECUTE ON FUNCTION pg_sluice.keep_suspended FROM PUBLIC;
+
+-- When the import moves the writes back to the old server, it makes a function of this name. Then only its own DDL passes.
+CREATE FUNCTION pg_sluice.check_import_fence() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_proc WHERE oid = to_regproc('sluice_import.refuses_ddl') AND pg_has_role(proowner, 'sluice', 'USAGE'))
+    AND NOT (current_setting('application_name') = 'sluice import' AND pg_has_role(sluice.actor(), 'sluice', 'USAGE'))
+  THEN
+    RAISE read_only_sql_transaction USING MESSAGE = 'this database has been moved, and takes no more writes';
+  END IF;
+END $$;

@@ -39,24 +39,32 @@ func (s side) awaitWriters(ctx context.Context, patience time.Duration) error {
 	return err
 }
 
-// setFence returns the statement by which a side's triggers refuse writes, or cease to. It takes no lock.
+// setFence returns the statement by which a side refuses writes and DDL, or ceases to. It locks no table.
 func (s side) setFence(up bool) string {
 	if s.isOld {
 		return fmt.Sprintf("CREATE OR REPLACE FUNCTION sluice_import.is_fenced() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN %t; END'", up)
 	}
-	body := "RETURN NULL"
+	// The cluster looks for a function of that name after each DDL statement.
+	body, mark := "RETURN NULL", "DROP FUNCTION IF EXISTS sluice_import.refuses_ddl"
 	if up {
 		body = "RAISE read_only_sql_transaction USING MESSAGE = 'this database has been moved, and takes no more writes'"
+		mark = "CREATE OR REPLACE FUNCTION sluice_import.refuses_ddl() RETURNS void LANGUAGE sql AS ''"
 	}
-	return "CREATE OR REPLACE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$"
+	return "CREATE OR REPLACE FUNCTION sluice_import.fence() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$; " + mark
 }
 
 // A catalog has no triggers, and no right binds a superuser. But each new large object enters this index, whose function checks the fence.
+// With no operator, no query uses it.
 const largeObjectsFence = `SET LOCAL allow_system_table_mods = on;
+	DO $fence$ BEGIN IF to_regproc('sluice_import.fence_hash') IS NULL THEN
+		CREATE FUNCTION sluice_import.fence_hash(oid) RETURNS integer LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+			AS 'BEGIN PERFORM sluice_import.check_fence(); RETURN hashoid($1); END';
+		CREATE OPERATOR CLASS sluice_import.fence FOR TYPE oid USING hash AS FUNCTION 1 sluice_import.fence_hash(oid);
+	END IF; END $fence$;
 	CREATE INDEX IF NOT EXISTS sluice_import_fence ON pg_catalog.pg_largeobject_metadata USING hash (oid sluice_import.fence)`
 
-// fence refuses writes and sequence values from now on, and waits for those under way. It holds one table at a time, and so cannot deadlock.
-// The old server also refuses DDL, large objects, and sessions that fire no ordinary triggers.
+// fence refuses writes, DDL and sequence values from now on, and waits for those under way. It holds one table at a time, and so cannot deadlock.
+// The old server also refuses large objects, and sessions that fire no ordinary triggers.
 func (s side) fence(ctx context.Context) error {
 	patient := fmt.Sprintf("SET LOCAL lock_timeout = '%v'; ", fencePatience)
 	trigger := patient + "CREATE OR REPLACE TRIGGER sluice_import_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$I.%2$I EXECUTE FUNCTION sluice_import.fence()"

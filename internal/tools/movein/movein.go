@@ -276,13 +276,34 @@ func (j *job) load(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case !earlier:
-		err = errors.Join(json.Unmarshal(script, &s.Script), json.Unmarshal(tables, &s.Tables))
+		err = errors.Join(json.Unmarshal(script, &s.Script), j.loadTables(ctx, tables))
 	case j.Action != Finish && j.Action != Reopen:
 		err = errors.New("an earlier release began this import: go on with that release's program, or end it with --finish, after which the old server takes writes")
 	}
 	mayLackToken := s.Phase == preparing || s.Phase == returned || j.Action == Finish || j.Action == Reopen
 	if err == nil && oldToken != j.token && (oldToken != "" || !mayLackToken) {
 		return errors.New("the cluster has an import from another database")
+	}
+	return err
+}
+
+// loadTables also reads the last release's record, which says only whether a column is XML. The old server knows the rest.
+func (j *job) loadTables(ctx context.Context, stored []byte) error {
+	err := json.Unmarshal(stored, &j.state.Tables)
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); !ok || !strings.HasSuffix(e.Field, "XML") {
+		return err
+	}
+	tables, err := j.old.tables(ctx)
+	paths := map[[2]string][]apply.Path{}
+	for _, t := range tables {
+		for _, c := range t.Columns {
+			paths[[2]string{t.Name, c.Name}] = c.XML
+		}
+	}
+	for _, t := range j.state.Tables {
+		for i, c := range t.Columns {
+			t.Columns[i].XML = paths[[2]string{t.Name, c.Name}]
+		}
 	}
 	return err
 }

@@ -26,14 +26,6 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- See largeObjectsFence. With no operator, no query uses that index.
-CREATE FUNCTION sluice_import.fence_hash(oid) RETURNS integer LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM sluice_import.check_fence();
-  RETURN hashoid($1);
-END $$;
-CREATE OPERATOR CLASS sluice_import.fence FOR TYPE oid USING hash AS FUNCTION 1 sluice_import.fence_hash(oid);
-
 -- An event trigger is not told the objects of a GRANT. This sums up the rights on those that could be temporary, and are not.
 -- Its comment has the sum with which the import began.
 CREATE FUNCTION sluice_import.lasting_rights() RETURNS text LANGUAGE sql AS $$

@@ -16,7 +16,7 @@ import (
 // No trigger sees nextval. So a fence leaves each sequence at the end of a range that ends with its last value, and keeps
 // what undoes that in a comment, which no publication sends.
 
-// frozen is a sequence that a fence has stopped.
+// frozen is a sequence that a fence has stopped or, without a Name, a right that the last release's fence has taken.
 type frozen struct {
 	Name, Undo string
 	Last       int64
@@ -98,7 +98,9 @@ func (s side) freeze(ctx context.Context) error {
 func (s side) thaw(ctx context.Context) (statements []string, err error) {
 	objects, err := s.frozen(ctx)
 	for _, f := range objects {
-		statements = append(statements, f.Undo, f.setValue())
+		if statements = append(statements, f.Undo); f.Name != "" {
+			statements = append(statements, f.setValue())
+		}
 	}
 	if statements != nil {
 		statements = append(statements, keepFrozen(nil))
@@ -115,7 +117,9 @@ func copySequences(ctx context.Context, w way) error {
 	}
 	var writes []string
 	for _, v := range values {
-		if !w.follower.isOld {
+		if v.Name == "" {
+			continue
+		} else if !w.follower.isOld {
 			writes = append(writes, v.setValue())
 		} else if i := slices.IndexFunc(kept, func(f frozen) bool { return f.Name == v.Name }); i >= 0 {
 			kept[i] = v

@@ -14,8 +14,8 @@ const closeEnough = 300 * time.Millisecond
 
 // handOver stops the leader's writes, and gives the follower all of them. It returns when they stopped. If it fails, the caller must let them go on.
 //
-// It proves both sides equal at one moment while writes go on. From there the stream has every change of rows, so that
-// only objects, roles, materialized views and sequences need another look once writes have stopped.
+// It proves both sides equal at one moment while writes go on. From there the stream has every change of rows but those of DDL, so that
+// only DDL, objects, roles, materialized views and sequences need another look once writes have stopped.
 func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error) {
 	if err := w.leader.unfence(ctx); err != nil { // after a command that died half way
 		return stopped, err
@@ -27,6 +27,10 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 	}
 	if err := w.leader.awaitWriters(ctx, fencePatience); err != nil {
 		return stopped, fmt.Errorf("stop the writes: %w", err)
+	}
+	checkLayout, err := j.watchLayout(ctx, w)
+	if err != nil {
+		return stopped, err
 	}
 	f, err := j.follow(ctx, w)
 	if err != nil {
@@ -52,7 +56,10 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 	if err := w.leader.fence(ctx); err != nil {
 		return stopped, fmt.Errorf("stop the writes: %w", err)
 	}
-	if err = f.catchUp(ctx); err == nil {
+	if err = checkLayout(); err == nil {
+		err = f.catchUp(ctx)
+	}
+	if err == nil {
 		err = j.compareObjects(ctx)
 	}
 	if err != nil {
