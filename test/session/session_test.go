@@ -40,6 +40,14 @@ func TestLoginByANameThatPostgresCutsShort(t *testing.T) {
 	testcluster.Dial(t, dsnFor(t, 1, name, "p", "")).Want(name[:63], "select current_user")
 }
 
+func TestBothViewsOfRolesShowReplication(t *testing.T) {
+	c := connect(t, 0)
+	c.Run("create role follower login replication; create role bystander login")
+	defer c.Run("drop role follower, bystander")
+	c.Want("f|f; t|t", `select userepl, rolreplication from pg_user join pg_roles on oid = usesysid where usename = 'bystander';
+		select userepl, rolreplication from pg_user join pg_roles on oid = usesysid where usename = 'follower'`)
+}
+
 func TestLogin(t *testing.T) {
 	c := connect(t, 0)
 	c.Run("create role ann login password 'first'; alter role ann set work_mem = '7MB'; alter role ann set default_transaction_isolation = 'read committed'")

@@ -62,10 +62,12 @@ BEGIN
     EXECUTE format('CREATE OR REPLACE VIEW %s AS %s', v, regexp_replace(pg_get_viewdef(v), '(pg_authid\.)?rolcanlogin',
       declared || CASE v WHEN 'pg_roles'::regclass THEN ' AS rolcanlogin' ELSE '' END));
   END LOOP;
-  IF pg_get_viewdef('pg_roles') NOT LIKE '%role_replicators%' THEN
-    EXECUTE 'CREATE OR REPLACE VIEW pg_roles AS ' || replace(pg_get_viewdef('pg_roles'), 'pg_authid.rolreplication',
-      '(rolreplication OR rolname = ''sluice'' OR pg_authid.oid IN (SELECT role FROM sluice.role_replicators)) AS rolreplication');
-  END IF;
+  FOREACH v IN ARRAY '{pg_roles, pg_shadow}'::regclass[] LOOP
+    CONTINUE WHEN pg_get_viewdef(v) LIKE '%role_replicators%';
+    EXECUTE format('CREATE OR REPLACE VIEW %s AS %s', v, replace(pg_get_viewdef(v), 'pg_authid.rolreplication',
+      '(rolreplication OR rolname = ''sluice'' OR pg_authid.oid IN (SELECT role FROM sluice.role_replicators))'
+      || CASE v WHEN 'pg_roles'::regclass THEN ' AS rolreplication' ELSE '' END));
+  END LOOP;
   PERFORM set_config('lock_timeout', patience, true);
 EXCEPTION WHEN lock_not_available THEN
   NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
