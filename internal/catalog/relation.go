@@ -210,7 +210,7 @@ type Unique struct {
 	// Exact says that equal Columns always mean the same row: it has no predicate,
 	// expression or other operator, and is valid and not deferrable.
 	Exact bool
-	// Entry, for some of the others, is SQL for a text of a row r that no two rows may share, or NULL.
+	// Entry, for some of the others, is SQL for a row r's value, or NULL: the SHA-256 of the parts that are compared for equality, and its ranges.
 	Entry string
 	// Excludes says that it is an exclusion constraint.
 	Excludes bool

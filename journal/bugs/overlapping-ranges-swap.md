@@ -1,11 +1,17 @@
-# Rows can swap parts of ranges
+# Rows could swap parts of ranges
 
 **Found by** a model reviewing the feed.
 
-**How it showed.** Two bookings on different shards each take a part of the other's time. PostgreSQL gives 23P01. Sluice commits rows that keep the constraint, but that a subscriber cannot reach one by one.
+**How it showed.** Two bookings on different shards each took a part of the other's time. PostgreSQL gives 23P01. Sluice committed rows that keep the constraint, but that a subscriber cannot reach one by one.
 
-**Cause.** The [test for swaps](swap-stops-subscriber.md) compares hashes, so it sees only equal ranges.
+**Cause.** The [test for swaps](swap-stops-subscriber.md) compared hashes, so it saw only equal ranges.
 
-**Fix.** None yet. It would need the feed's search for overlaps, and notes with ranges in binary.
+**Fix.** The feed's search for overlaps is now package `span`. In the test for swaps, a row takes from all whose old ranges it overlaps. That holds for global keys, and for rows that change shards under a constraint with the shard key.
 
-**Test.** `TestOverlappingRangesAreSwapped` in `test/feed`, expected to fail.
+**A sibling.** `SET place = place % 30 + 1` on the shard key went round by way of rows that stayed on their shards, and which nothing noted. They are now noted with the moving ones, and only tested.
+
+**Rejected.** Sending such a statement as deletes and then inserts. It would accept what PostgreSQL refuses, a subscriber would lose its own further columns, and a publication may leave out either action.
+
+**Cost.** A statement that replaces ranges of a global key has them parsed. Past about 350,000 only equal ones are compared, so no statement meets a new limit.
+
+**Tests.** `TestOverlappingRangesAreSwapped` in `test/feed`, `global_key_swaps.sql`, `moved_rows_swap.sql` and `TestARangeIsTakenFromAllThatItOverlaps`.

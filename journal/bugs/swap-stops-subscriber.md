@@ -12,7 +12,7 @@ Found by a model that tried what the manual admits, and by one testing the impor
 
 **A slip.** The error first named the value that the lowest shard waited for, which could be a moved row's other key. It now names one in the cycle.
 
-**Left.** [Overlapping ranges](overlapping-ranges-swap.md), and a cycle through a row that stays on its shard beside others that move, in a key that has the shard key. Actions are not tested, since they change children in no order of their parents'.
+**Left.** [Overlapping ranges and rows that stay on their shards](overlapping-ranges-swap.md) came later. Actions are not tested, since they change children in no order of their parents'.
 
 **Cost.** Values that change hands within one shard key now write their entries. A statement can replace about 4 million values. A moving row's old image is noted too. An upgrade replaces each key's triggers.
 

@@ -82,8 +82,7 @@ func TestOverlappingRangesAreSwapped(t *testing.T) {
 	s := fresh(t)
 	s.RunEach("CREATE TABLE t (id int PRIMARY KEY, hours int4range, EXCLUDE USING gist (hours WITH &&))", "SELECT create_distributed_table('t', 'id')",
 		"INSERT INTO t SELECT min(n), int4range(5 * shard, 5 * shard + 2) FROM generate_series(1, 20) n, sluice.shard_of(n) shard WHERE shard < 2 GROUP BY shard")
-	_, err := s.Try("UPDATE t SET hours = int4range(6 - lower(hours), 8 - lower(hours))")
-	testcluster.KnownBug(t, "overlapping-ranges-swap", err == nil)
+	s.Fails("23P01", "UPDATE t SET hours = int4range(6 - lower(hours), 8 - lower(hours))")
 }
 
 func TestTheExpressionOfADroppedIndexIsNotComputed(t *testing.T) {
@@ -125,12 +124,13 @@ func TestATruncateInCodeHasItsOwnOptions(t *testing.T) {
 		"CREATE PROCEDURE clear() LANGUAGE plpgsql AS 'BEGIN TRUNCATE \"t\" RESTART IDENTITY CASCADE; END'", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
 		"CALL clear()", "DO 'BEGIN TRUNCATE t; TRUNCATE scratch RESTART IDENTITY; END'", "DO $$BEGIN EXECUTE 'TRUNCATE t RESTART ' || 'IDENTITY'; END$$",
 		`CREATE FUNCTION wipe() RETURNS void LANGUAGE sql AS $f$ SELECT ';', E'\';', $$;$$; /* ; /* ; */ ; */ TRUNCATE scratch;; TRUNCATE "t" CASCADE -- ;
-			; TRUNCATE scratch RESTART IDENTITY $f$`, "SELECT wipe(), 'restart identity'")
+			; TRUNCATE scratch RESTART IDENTITY $f$`, "SELECT wipe(), 'restart identity'",
+		"DO $$BEGIN EXECUTE 'TRUNCATE scratch RESTART IDENTITY; TRUNCATE public.t; TRUNCATE scratch CASCADE'; END$$")
 	var options []string
 	for _, x := range dial(t, cluster.DSNs()[0]).start("s", 0, "p").readTo(position(s)) {
 		options = append(options, x.changes[0][len(x.changes[0])-1:])
 	}
-	if got := strings.Join(options, " "); got != "3 0 2 1" {
+	if got := strings.Join(options, " "); got != "3 0 2 1 0" {
 		t.Errorf("the options are %s", got)
 	}
 }

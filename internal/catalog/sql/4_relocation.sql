@@ -24,21 +24,26 @@ BEGIN
 END $$;
 
 -- The condition of a table's first trigger. It notes a row that has to leave, and is true unless an eviction is queued already.
+-- A row whose new key is on the same shard can still be part of a swap, so a statement's own is noted without a place.
 CREATE FUNCTION pg_sluice.leaves(target oid, place tid, old_image bytea, image bytea, old_key anyelement, new_key anyelement) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id();
   hash CONSTANT bigint := sluice.key_hash(new_key);
+  stays CONSTANT boolean := sluice.shard_of_hash(hash) = sluice.own_shard();
   stack text;
   first boolean;
 BEGIN
-  IF sluice.shard_of_hash(hash) = sluice.own_shard() THEN
+  IF stays AND pg_trigger_depth() > 0 THEN
     RETURN false;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
   -- A step that is read through a cursor is in neither text.
   IF strpos(stack, :RELOCATION_MARK) = 0 AND strpos(sluice.backend_query(), :RELOCATION_MARK) = 0
     AND sluice.backend_setting('sluice.relocating', true) IS DISTINCT FROM 'on' THEN
+    IF stays THEN
+      RETURN false;
+    END IF;
     PERFORM sluice.reject_misplaced((SELECT relname FROM pg_class WHERE oid = target));
   END IF;
   IF pg_sluice.round() IS NULL THEN
@@ -46,7 +51,7 @@ BEGIN
   END IF;
   first := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() AND guards);
   INSERT INTO sluice.key_notes (xid, round, guards, noted, key, owner, shown, subject)
-    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[place::text, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
+    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[CASE WHEN NOT stays THEN place::text END, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
   RETURN first;
 END $$;
 
@@ -61,7 +66,7 @@ BEGIN
   FOR batch IN WITH taken AS (DELETE FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() RETURNING *),
     kept AS (INSERT INTO sluice.key_notes SELECT xid, pg_sluice.evicted(), guards, noted, key, digest, owner, change, shown, subject FROM taken WHERE key IS NOT NULL)
     SELECT key::oid::regclass AS target, array_agg(subject[1]) AS places
-    FROM (SELECT key, subject, row_number() OVER () / 10000 AS part FROM taken WHERE key IS NOT NULL) numbered GROUP BY key, part
+    FROM (SELECT key, subject, row_number() OVER () / 10000 AS part FROM taken WHERE subject[1] IS NOT NULL) numbered GROUP BY key, part
   LOOP
     IF cardinality(batch.places) <> cardinality(pg_sluice.as_owner(batch.target, format('WITH gone AS (
         DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.tid[]) RETURNING NULL) SELECT ARRAY(TABLE gone)', batch.target),
@@ -93,21 +98,26 @@ BEGIN
     NULL, 'pg_catalog, pg_temp');
 END $$;
 
--- The Entry of a catalog.Unique. Equal ranges exclude each other unless they are empty.
+-- The Entry of a catalog.Unique. Built-in ranges follow the digest, each after a byte that says whether it has numerics.
+-- Other ranges count as equal values do, unless they are empty.
 CREATE FUNCTION pg_sluice.index_entry(index oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT format('CASE WHEN %s THEN CASE WHEN num_nulls(%s) = 0 THEN concat(ROW(%2$s)) END END', coalesce(predicate, 'true'), parts)
-  FROM pg_index LEFT JOIN pg_constraint ON (conrelid, conindid, contype) = (indrelid, indexrelid, 'x'),
+  SELECT format('CASE WHEN %s THEN CASE WHEN num_nulls(%s) = 0 THEN sha256(convert_to(concat(ROW(%s)), %L))%s END END', coalesce(predicate, 'true'), parts, equals, 'UTF8', spans)
+  FROM pg_index LEFT JOIN pg_constraint ON (conrelid, conindid) = (indrelid, indexrelid) AND conexclop IS NOT NULL,
     pg_sluice.computed(indrelid, indpred, '(r)') predicate, pg_sluice.computed(indrelid, indexprs, '(r)') expressions, LATERAL (
-      SELECT string_agg(CASE operator WHEN '=' THEN part ELSE format('CASE WHEN NOT isempty(%s) THEN %1$s END', part) END, ', ' ORDER BY n) AS parts,
+      SELECT string_agg(CASE operator WHEN '=' THEN part ELSE format('CASE WHEN NOT isempty(%s) THEN true END', part) END, ', ' ORDER BY n) AS parts,
+        string_agg(part, ', ' ORDER BY n) FILTER (WHERE NOT is_span) AS equals,
+        string_agg(format(' || boolsend(%L) || range_send(%s)', base = 'numrange'::regtype, part), '' ORDER BY n) FILTER (WHERE is_span) AS spans,
         bool_and(operator = '=' OR conexclop[n + 1] = '&&(anyrange, anyrange)'::regoperator) AS understood
       FROM generate_series(0, indnkeyatts - 1) n, coalesce((SELECT oprname FROM pg_operator WHERE oid = conexclop[n + 1]), '=') operator,
         coalesce((SELECT format('(r).%I', attname) FROM pg_attribute WHERE (attrelid, attnum) = (indrelid, indkey[n])),
-          format('(ROW(%s)).f%s', expressions, cardinality(array_positions(indkey[:n], 0::smallint)))) part) AS spelled
+          format('(ROW(%s)).f%s', expressions, cardinality(array_positions(indkey[:n], 0::smallint)))) part,
+        sluice.base_type((SELECT atttypid FROM pg_attribute WHERE (attrelid, attnum) = (indexrelid, n + 1)), -1),
+        LATERAL (SELECT operator <> '=' AND base < 16384) AS kind (is_span)) AS spelled
   WHERE indexrelid = index AND understood AND num_nulls(predicate, expressions) = num_nulls(indpred, indexprs);
 $$;
 
 -- Returns one table's in their order, with the hashes of their old and new keys, and their unique values unless that spelling is empty.
--- Nulls say that there is no more room.
+-- A row that stays has an empty line. Nulls say that there is no more room.
 CREATE FUNCTION sluice.take_evicted(name text, spelling text, unique_spelling text, room bigint, token bytea)
   RETURNS TABLE (old_hash text, new_hash bigint, line text, old_values text, new_values text)
   LANGUAGE plpgsql :PRIVILEGED SET enable_seqscan = off SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' AS $$
@@ -125,7 +135,8 @@ BEGIN
       array_agg(decode(shown, 'base64') ORDER BY n) AS images, array_agg(decode(subject[3], 'base64') ORDER BY n) AS old_images
     FROM (SELECT *, row_number() OVER (ORDER BY noted) AS n FROM taken WHERE key IS NOT NULL) numbered GROUP BY n / 200 ORDER BY n / 200
   LOOP
-    lines := pg_sluice.spell_rows(target, batch.images, spelling, token);
+    lines := ARRAY(SELECT CASE WHEN sluice.shard_of_hash(owner) = sluice.own_shard() THEN '' ELSE spelled END
+      FROM unnest(batch.owners, pg_sluice.spell_rows(target, batch.images, spelling, token)) AS rows (owner, spelled));
     IF unique_spelling <> '' THEN
       olds := pg_sluice.spell_rows(target, batch.old_images, unique_spelling, token);
       news := pg_sluice.spell_rows(target, batch.images, unique_spelling, token);

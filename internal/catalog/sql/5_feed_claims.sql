@@ -37,7 +37,7 @@ CREATE FUNCTION pg_sluice.claimed_keys(target oid, side text) RETURNS TABLE (cla
     ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
       AND (attnum = ANY (indkey[:indnkeyatts - 1]) OR concat(indexprs, indpred) ~ format(':varattno %s ', attnum)) ORDER BY attname), NOT has_shard_key
   FROM sluice.shard_keys k JOIN pg_index ON indrelid = relation AND (indisunique OR indisexclusion)
-  LEFT JOIN pg_constraint ON (conrelid, conindid, contype) = (indrelid, indexrelid, 'x'),
+  LEFT JOIN pg_constraint ON (conrelid, conindid) = (indrelid, indexrelid) AND conexclop IS NOT NULL,
     -- Some rows may make an expression fail, until its index is valid.
     pg_sluice.computed(target, CASE WHEN indisvalid AND (indpred IS NULL OR pg_sluice.computed(target, indpred, side) IS NOT NULL) THEN indexprs END, side) expressions,
     LATERAL (SELECT string_agg(part, ', ' ORDER BY n, part) AS every, coalesce(bool_or(indkey[n] = k.attnum), false) AS has_shard_key,

@@ -5,24 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/jackc/pgx/v5/pgtype"
 )
-
-func TestNumericsSortByTheirValues(t *testing.T) {
-	var last string
-	for _, text := range []string{"-Infinity", "-10000.5", "-10000", "-2.00001", "-2", "-0.00001", "0", "0.00001", "0.5", "2", "2.00001", "9999", "10000", "Infinity", "NaN"} {
-		var n pgtype.Numeric
-		if err := n.Scan(text); err != nil {
-			t.Fatal(err)
-		}
-		sent, err := pgtype.NewMap().Encode(pgtype.NumericOID, pgtype.BinaryFormatCode, n, nil)
-		if err != nil || sortable(sent, true) <= last {
-			t.Fatalf("%s sorts too early: %v", text, err)
-		}
-		last = sortable(sent, true)
-	}
-}
 
 // randomClaim has two ranges of integers. Each has a bit for every whole and half number that it includes.
 func randomClaim(r *rand.Rand) (written []byte, points [2]uint64) {

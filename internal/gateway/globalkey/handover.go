@@ -6,13 +6,16 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/handover"
+	"github.com/sluicedb/sluice/internal/gateway/span"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // handovers finds the rows that have swapped values, which the entries alone would let pass.
 type handovers struct {
 	handover.Values[taken]
-	size int
+	// size counts the bytes for equal values, and spanned those for ranges that overlap. Past MaxHeld of those, only equal ones are seen.
+	size, spanned int
+	parser        span.Parser
 }
 
 // taken is what an error needs of a note.
@@ -21,8 +24,8 @@ type taken struct {
 	shown []byte
 }
 
-// The bytes that are kept for a value that is given up, and for one that changes hands.
-const freedSize, takenSize = 16, 56
+// The bytes that are kept for a value that is given up, for each of its ranges, and for one that changes hands.
+const freedSize, spanSize, takenSize = 16, 96, 56
 
 var valueSeed = maphash.MakeSeed()
 
@@ -42,19 +45,54 @@ func (h *handovers) add(notes []note) error {
 		if n.event == released && h.size <= MaxHeld { // past the limit it matters only if a claim follows
 			h.Free(n.hash(), turn(n))
 			h.size += freedSize
+			if hash, spans := h.spansOf(n, MaxHeld/2); spans != nil {
+				h.Free(hash, turn(n), spans...)
+				h.spanned += spanSize * len(spans)
+			}
 		}
 	}
 	for _, n := range notes {
 		switch {
-		case n.event == released:
+		case n.event == released || h.size == 0:
 		case h.size > MaxHeld:
 			e := sqlerr.New(sqlerr.CodeLimit, "the statement has replaced too many values of global keys")
 			e.Hint = "Change fewer rows at a time."
 			return e
-		case h.Take(n.hash(), turn(n), taken{n.Key, n.shown}):
-			h.size += takenSize + len(n.shown)
-			h.Published = h.Published || n.Key.Table.Published
+		default:
+			equal := h.take(n, n.hash(), turn(n))
+			h.size += equal
+			if hash, spans := h.spansOf(n, MaxHeld); spans != nil && equal == 0 { // an equal range has overlapped no other
+				h.spanned += h.take(n, hash, turn(n), spans...)
+			}
 		}
 	}
 	return nil
+}
+
+// take returns how many bytes it keeps.
+func (h *handovers) take(n note, hash uint64, by handover.Turn, spans ...span.Span) int {
+	givers := h.Take(hash, by, taken{n.Key, n.shown}, spans...)
+	if givers == 0 {
+		return 0
+	}
+	h.Published = h.Published || n.Key.Table.Published
+	return givers*takenSize + len(n.shown)
+}
+
+// spansOf returns a note's ranges, if there is room for them, and the hash of its other parts.
+func (h *handovers) spansOf(n note, room int) (hash uint64, spans []span.Span) {
+	for _, p := range n.Key.Parts {
+		if p.Range == "" || len(spans) == len(n.subject) || h.spanned > room {
+			continue
+		}
+		s, ok := h.parser.Parse(p.Range, *n.subject[len(spans)])
+		if !ok {
+			return 0, nil
+		}
+		spans = append(spans, s)
+	}
+	if spans == nil {
+		return 0, nil
+	}
+	return maphash.String(valueSeed, n.Key.ID+string(n.Digest)), spans
 }

@@ -3,12 +3,15 @@
 // PostgreSQL checks a unique key that is not deferrable after each row. So a row may take the value of one that has changed
 // before it, and two rows cannot swap theirs. Shards change their rows side by side. Some order must exist
 // in which no value is taken before it is free. For a published table it must keep each shard's sequence, as the change feed does.
+// Under an exclusion constraint, a row takes the values of all those whose ranges its own overlap.
 package handover
 
 import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/gateway/span"
 )
 
 // Turn is a row's place in its shard's sequence.
@@ -29,25 +32,48 @@ type Values[T any] struct {
 	// Published says that each shard's sequence counts. Rows that have changed shards no longer lie in PostgreSQL's order.
 	Published bool
 	releases  []release
+	// ranges has the releases with spans, by the hash of their other parts. Indexes are made of them as needed.
+	ranges  map[uint64][]span.Entry[Turn]
+	indexes map[uint64]*span.Index[Turn]
 	// byTaker is nil until releases are sorted.
 	byTaker map[uint32][]handover[T]
 }
 
-// Free notes that a row has given up a value.
-func (v *Values[T]) Free(hash uint64, by Turn) { v.releases = append(v.releases, release{hash, by}) }
+// Free notes that a row has given up a value. That may have spans, which the hash then leaves out.
+func (v *Values[T]) Free(hash uint64, by Turn, spans ...span.Span) {
+	if spans == nil {
+		v.releases = append(v.releases, release{hash, by})
+		return
+	}
+	if v.ranges == nil {
+		v.ranges, v.indexes = map[uint64][]span.Entry[Turn]{}, map[uint64]*span.Index[Turn]{}
+	}
+	v.ranges[hash] = append(v.ranges[hash], span.Entry[Turn]{Spans: spans, Value: by})
+}
 
-// Take notes that a row has got one. It reports whether that was another row's, in which case it keeps the label.
-func (v *Values[T]) Take(hash uint64, by Turn, label T) bool {
+// Take notes that a row has got one. It returns from how many other rows, and keeps the label for each.
+func (v *Values[T]) Take(hash uint64, by Turn, label T, spans ...span.Span) (givers int) {
 	if v.byTaker == nil {
 		slices.SortFunc(v.releases, func(a, b release) int { return cmp.Compare(a.hash, b.hash) })
 		v.byTaker = map[uint32][]handover[T]{}
 	}
-	i, found := slices.BinarySearchFunc(v.releases, hash, func(r release, hash uint64) int { return cmp.Compare(r.hash, hash) })
-	if !found || v.releases[i].Turn == by {
-		return false
+	from := func(giver Turn) {
+		if giver != by {
+			v.byTaker[by.Shard] = append(v.byTaker[by.Shard], handover[T]{giver, by, label})
+			givers++
+		}
 	}
-	v.byTaker[by.Shard] = append(v.byTaker[by.Shard], handover[T]{v.releases[i].Turn, by, label})
-	return true
+	if i, found := slices.BinarySearchFunc(v.releases, hash, func(r release, hash uint64) int { return cmp.Compare(r.hash, hash) }); found {
+		from(v.releases[i].Turn)
+	}
+	if entries := v.ranges[hash]; entries != nil {
+		v.indexes[hash] = span.NewIndex(entries)
+		delete(v.ranges, hash)
+	}
+	for giver := range v.indexes[hash].Overlapping(spans) {
+		from(giver)
+	}
+	return givers
 }
 
 // Stuck returns the label of a value that no order frees in time, if there is one.

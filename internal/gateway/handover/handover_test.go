@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/sluicedb/sluice/internal/gateway/span"
 )
 
 // update is a row's old and new value.
@@ -47,6 +49,23 @@ func TestRowsAreStuckOnlyIfNoOrderServes(t *testing.T) {
 			t.Fatalf("stuck is %t for %v", stuck, shards)
 		}
 	})
+}
+
+func TestARangeIsTakenFromAllThatItOverlaps(t *testing.T) {
+	var parser span.Parser
+	of := func(text string) span.Span { s, _ := parser.Parse("int4range", text); return s }
+	for taken, want := range map[string]bool{"[3,4)": true, "[4,5)": false} {
+		var v Values[string]
+		a, b, c := Turn{Shard: 0}, Turn{Shard: 1}, Turn{Shard: 2}
+		v.Free(1, a, of("[0,4)"))
+		v.Free(1, b, of("[10,12)"))
+		v.Free(1, c, of("[12,14)"))
+		givers := v.Take(1, a, "", of("[1,13)"))
+		v.Take(1, b, "", of(taken))
+		if _, stuck := v.Stuck(); givers != 2 || stuck != want {
+			t.Errorf("for %s stuck is %t, with %d givers", taken, stuck, givers)
+		}
+	}
 }
 
 func TestTheLabelIsOfAValueInTheCycle(t *testing.T) {

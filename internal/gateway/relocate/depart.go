@@ -61,7 +61,7 @@ func (c Carrier) takeFrom(shard int, table *catalog.Relation, room int) (rows []
 		if fromErr != nil || toErr != nil {
 			return nil, 0, errMalformed
 		}
-		rows, size = append(rows, row{table, uint64(from), uint64(to), string(v[2]), hashes(v[3]), hashes(v[4])}), size+len(v[2])
+		rows, size = append(rows, row{table, uint64(from), uint64(to), string(v[2]), readValues(v[3]), readValues(v[4])}), size+len(v[2])
 	}
 	return rows, size, nil
 }

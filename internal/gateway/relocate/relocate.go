@@ -39,9 +39,12 @@ type row struct {
 	table    *catalog.Relation
 	from, to uint64
 	text     string
-	// frees and takes have the hashes of its old and new values in the table's ownKeys. Zero is for one with a NULL.
-	frees, takes []uint64
+	// frees and takes have its old and new values in the table's ownKeys.
+	frees, takes []value
 }
+
+// stays says that its new key is on the same shard, so that it counts only for swaps.
+func (r row) stays() bool { return r.text == "" }
 
 // Carry stores the rows that some shards have evicted.
 func (c Carrier) Carry(shards []int) error {
@@ -51,6 +54,9 @@ func (c Carrier) Carry(shards []int) error {
 	}
 	if err := c.checkSwaps(rows); err != nil {
 		return err
+	}
+	if rows = slices.DeleteFunc(rows, row.stays); len(rows) == 0 {
+		return nil
 	}
 	left, arrived := map[int][]row{}, map[int][]row{}
 	for _, r := range rows {

@@ -3,13 +3,16 @@ package relocate
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/handover"
+	"github.com/sluicedb/sluice/internal/gateway/span"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -29,8 +32,8 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 		for _, name := range u.Columns {
 			columns = append(columns, "(r)."+sqltext.Quote(name))
 		}
-		entry := cmp.Or(u.Entry, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN concat(ROW(%[1]s)) END", strings.Join(columns, ", ")))
-		words = append(words, "encode(sha256(convert_to("+entry+", 'UTF8')), 'hex')")
+		entry := cmp.Or(u.Entry, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN sha256(convert_to(concat(ROW(%[1]s)), 'UTF8')) END", strings.Join(columns, ", ")))
+		words = append(words, "encode("+entry+", 'hex')")
 	}
 	if c.Follows {
 		return ""
@@ -38,35 +41,51 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 	return strings.Join(words, ", ' ', ")
 }
 
-var seed = maphash.MakeSeed()
+// value is a row's in one key. Its hash is zero if it conflicts with none.
+type value struct {
+	hash  uint64
+	spans []span.Span
+}
 
-func hashes(words []byte) (all []uint64) {
+// readValues takes the words of uniqueSpelling.
+func readValues(words []byte) (all []value) {
 	if len(words) == 0 {
 		return nil
 	}
 	for word := range bytes.SplitSeq(words, []byte(" ")) {
-		if all = append(all, 0); len(word) > 0 {
-			all[len(all)-1] = maphash.Bytes(seed, word)
+		var v value
+		if entry, _ := hex.AppendDecode(nil, word); len(entry) >= sha256.Size { // a shard has encoded it
+			v.hash = binary.BigEndian.Uint64(entry)
+			for rest, ok := entry[sha256.Size:], true; ok && len(rest) > 0; {
+				var s span.Span
+				s, rest, ok = span.Cut(rest[1:], rest[0] != 0)
+				v.spans = append(v.spans, s)
+			}
 		}
+		all = append(all, v)
 	}
 	return all
 }
 
+// maxHandovers bounds the pairs of rows that are followed. Under two ranges, each row may overlap all others.
+const maxHandovers = 4 << 20
+
 // checkSwaps takes each shard's rows in their order.
 func (c Carrier) checkSwaps(rows []row) error {
 	for _, table := range tablesOf(rows) {
-		values := handover.Values[int]{Published: table.Published}
-		each := func(list func(row) []uint64, do func(uint64, handover.Turn, int)) {
+		values, pairs := handover.Values[int]{Published: table.Published}, 0
+		each := func(list func(row) []value, do func(value, handover.Turn, int)) {
 			for i, r := range rows {
-				for key, hash := range list(r) {
-					if r.table == table && hash != 0 {
-						do(hash+uint64(key), handover.Turn{Shard: uint32(c.Catalog.Ranges.Shard(r.from)), At: uint32(i)}, key)
+				for key, v := range list(r) {
+					if r.table == table && v.hash != 0 && pairs < maxHandovers {
+						v.hash += uint64(key)
+						do(v, handover.Turn{Shard: uint32(c.Catalog.Ranges.Shard(r.from)), At: uint32(i)}, key)
 					}
 				}
 			}
 		}
-		each(func(r row) []uint64 { return r.frees }, func(hash uint64, by handover.Turn, _ int) { values.Free(hash, by) })
-		each(func(r row) []uint64 { return r.takes }, func(hash uint64, by handover.Turn, key int) { values.Take(hash, by, key) })
+		each(func(r row) []value { return r.frees }, func(v value, by handover.Turn, _ int) { values.Free(v.hash, by, v.spans...) })
+		each(func(r row) []value { return r.takes }, func(v value, by handover.Turn, key int) { pairs += values.Take(v.hash, by, key, v.spans...) })
 		if key, stuck := values.Stuck(); stuck {
 			name := ownKeys(table)[key].Name
 			e := sqlerr.New("23505", `duplicate key value violates unique constraint "%s"`, name)

@@ -42,3 +42,13 @@ error: SELECT trade(1, 6)
 error: SELECT trade(1, 8)
 SELECT trade(1, 0)
 TABLE seats
+-- Rows cannot swap parts of their ranges, but can pass them on.
+CREATE TABLE shifts (id int, during tsrange, EXCLUDE USING gist (during WITH &&))
+sluice: SELECT create_distributed_table('shifts', 'id')
+INSERT INTO shifts SELECT g, tsrange('2024-01-01'::date + 2 * g, '2024-01-01'::date + 2 * g + 2) FROM generate_series(1, 8) g
+error: UPDATE shifts SET during = tsrange('2024-01-01'::date + 2 * (3 - id), '2024-01-02'::date + 2 * (3 - id)) WHERE id IN (1, 2)
+error: UPDATE shifts SET during = tsrange('2024-01-01'::date + 2 * (4 - id), '2024-01-02'::date + 2 * (4 - id)) WHERE id IN (1, 3)
+error: UPDATE shifts SET during = tsrange('2024-01-01'::date + 2 * (5 - id), '2024-01-02'::date + 2 * (5 - id)) WHERE id IN (1, 4)
+UPDATE shifts SET during = tsrange(lower(during) - interval '1 hour', upper(during) - interval '1 hour')
+UPDATE shifts SET id = id + 100, during = tsrange(lower(during) - interval '1 hour', upper(during) - interval '1 hour')
+TABLE shifts

@@ -28,3 +28,19 @@ error: UPDATE stays SET room = 4 - room WHERE room IN (1, 3)
 error: UPDATE stays SET room = 5 - room WHERE room IN (1, 4)
 UPDATE stays SET room = 5 - room WHERE first = last
 TABLE stays
+-- Nor can they swap parts of ranges.
+CREATE TABLE visits (room int, during tstzrange, fee numrange, EXCLUDE USING gist (room WITH =, during WITH &&, fee WITH &&))
+sluice: SELECT create_distributed_table('visits', 'room')
+INSERT INTO visits SELECT g, tstzrange(to_timestamp(60 * g), to_timestamp(60 * g + 200)), numrange(g / 10.0, 1) FROM generate_series(1, 5) g
+error: UPDATE visits SET room = 3 - room WHERE room IN (1, 2)
+error: UPDATE visits SET room = 4 - room WHERE room IN (1, 3)
+error: UPDATE visits SET room = 5 - room WHERE room IN (1, 4)
+UPDATE visits SET room = 6 - room WHERE room IN (1, 5)
+TABLE visits
+-- Nor can their values go round by way of rows that stay on their shards.
+CREATE TABLE ring (place int PRIMARY KEY, who int)
+sluice: SELECT create_distributed_table('ring', 'place')
+INSERT INTO ring SELECT g, g FROM generate_series(1, 30) g
+error: UPDATE ring SET place = (place + 28) % 30 + 1
+UPDATE ring SET place = place - 1
+TABLE ring
