@@ -49,6 +49,7 @@ var classes = map[string]class{
 	// These answer from one server's catalogs or state. Those among them that change a server need a superuser.
 	"catalog": {reach: ShardZero, Effects: Effects{Varies: true}},
 	"pid":     {reach: ShardZero, Effects: Effects{Varies: true, Clock: true, Session: true}},
+	"feed":    {reach: ShardZero, Effects: Effects{Varies: true, Clock: true, Session: true, Position: true}},
 	"draws":   {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true}},
 	"resets":  {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true, Resets: true}},
 	"recalls": {reach: ShardZero, Effects: Effects{Varies: true, Recalls: true}},

@@ -28,6 +28,8 @@ type Effects struct {
 	Session bool
 	// Query says that this may be the client's text, by a call of current_query.
 	Query bool
+	// Position says that it may be the change feed's position.
+	Position bool
 	// Role says that it may read the current role or its rights, other than in a stored function.
 	Role bool
 	// Asks are the settings that its result may depend on.
@@ -85,6 +87,7 @@ func (e *Effects) Add(other Effects) {
 	e.Clock = e.Clock || other.Clock
 	e.Session = e.Session || other.Session
 	e.Query = e.Query || other.Query
+	e.Position = e.Position || other.Position
 	e.Role = e.Role || other.Role
 	e.Asks = e.Asks.With(other.Asks)
 	e.Absent = e.Absent.with(other.Absent)

@@ -92,6 +92,8 @@ func (c *consumer) stop(flushed wal.LSN) {
 type transaction struct {
 	end     wal.LSN
 	changes []string
+	// inserted has the table's OID for each new row.
+	inserted []string
 }
 
 func lsn(t testing.TB, text string) wal.LSN {
@@ -128,6 +130,9 @@ func (c *consumer) readTo(end wal.LSN) (all []transaction) {
 				open.changes = append(open.changes, fmt.Sprintf("T %s %d", c.tables[oid(body[5+4*i:])], body[4]))
 			}
 		default:
+			if kind == 'I' {
+				open.inserted = append(open.inserted, fmt.Sprint(oid(body)))
+			}
 			open.changes = append(open.changes, fmt.Sprintf("%c %s %q", kind, c.tables[oid(body)], body[4:]))
 		}
 	}

@@ -180,3 +180,38 @@ func TestViewsAndFunctionsShowTheFeedsSlots(t *testing.T) {
 		"CREATE FUNCTION slots() RETURNS SETOF name LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT slot_name FROM pg_replication_slots; END'")
 	s.Want("s|logical; s", "SELECT slot_name, slot_type FROM slots; SELECT slots()")
 }
+
+func TestStreamingConsumersAreListed(t *testing.T) {
+	s, c := published(t), dial(t, cluster.DSNs()[1])
+	s.Run("CREATE VIEW senders AS TABLE pg_stat_replication")
+	start := strings.Split(c.RunEach("SET application_name = search", "CREATE_REPLICATION_SLOT s TEMPORARY LOGICAL pgoutput"), "|")[1]
+	pid := c.Run("SELECT pg_backend_pid()")
+	s.Want("0", "SELECT count(*) FROM senders")
+	c.start("s", 0, "p")
+	for _, view := range []string{"pg_stat_replication", "senders"} {
+		s.Want(pid+"|sluice|search|127.0.0.1|streaming|"+start+"|s",
+			"SELECT pid, usename, application_name, client_addr, state, replay_lsn, slot_name FROM %s JOIN pg_replication_slots ON active_pid = pid", view)
+	}
+	c.stop(0)
+	s.Want("0", "SELECT count(*) FROM senders")
+	c.Run("DROP_REPLICATION_SLOT s")
+}
+
+func TestAChunkIsReadInPieces(t *testing.T) {
+	s := published(t)
+	s.RunEach(createSlot, "INSERT INTO t SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 300000) g")
+	if got := dial(t, cluster.DSNs()[1]).start("s", 0, "p").readTo(position(s)); len(got) != 1 || !strings.Contains(got[0].changes[0], s.Run("SELECT v FROM t")) {
+		t.Error("the value has not come whole")
+	}
+}
+
+//test:load
+func TestLargeChangesInARowAreStreamed(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (v text)", "CREATE PUBLICATION p FOR TABLE t", createSlot,
+		"INSERT INTO t SELECT v FROM (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 2200000) g) AS noise (v), generate_series(1, 4)")
+	if got := dial(t, c.DSNs()[0]).start("s", 0, "p").readTo(position(s)); len(got) != 1 || len(got[0].changes) != 4 {
+		t.Errorf("got %d transactions", len(got))
+	}
+}

@@ -11,7 +11,7 @@ import (
 var SessionSettings = []string{
 	"transaction_isolation", "transaction_read_only", "transaction_deferrable",
 	"default_transaction_isolation", "default_transaction_read_only", "default_transaction_deferrable",
-	"statement_timeout", "transaction_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout",
+	"statement_timeout", "transaction_timeout", "idle_in_transaction_session_timeout", "idle_session_timeout", "wal_sender_timeout",
 	"client_encoding", "wal_level", "sluice.gather_memory", "sluice.result_buffer", "sluice.retry_timeout", "sluice.transaction_id",
 }
 

@@ -42,6 +42,23 @@ BEGIN
     ) AS r ORDER BY r.batch, place NULLS FIRST) AS c;
 END $$;
 
+-- If a shard should have counted from another version than shard 0, the latest layout that differs only in OIDs will do.
+CREATE FUNCTION pg_sluice.read_layout(wanted text) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce((SELECT layout FROM sluice.feed_layouts WHERE id = wanted),
+    (SELECT layout FROM sluice.feed_layouts WHERE id ^@ left(wanted, 10) ORDER BY id COLLATE "C" DESC LIMIT 1))::text;
+$$;
+
+-- Reads values as pg_sluice.capture has printed them. The caller then prints them under its own settings.
+CREATE FUNCTION pg_sluice.read_values(sample anyelement, printed text[]) RETURNS SETOF anyelement LANGUAGE plpgsql STABLE
+  SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET lc_monetary = 'C' AS $$
+DECLARE
+  value text;
+BEGIN
+  FOREACH value IN ARRAY printed LOOP
+    RETURN NEXT value;
+  END LOOP;
+END $$;
+
 CREATE FUNCTION pg_sluice.purge_changes(xids xid8[]) RETURNS void LANGUAGE sql SET enable_seqscan = off AS $$
   DELETE FROM sluice.feed_rows WHERE xid = ANY (xids);
 $$;
@@ -64,6 +81,7 @@ $$;
 CREATE FUNCTION pg_sluice.tend_feed(now bigint) RETURNS void LANGUAGE sql AS $$
   DELETE FROM sluice.feed_slots WHERE temporary AND held_until < now;
   UPDATE sluice.feed_slots SET holder = NULL, pid = NULL, held_until = NULL WHERE held_until < now;
+  DELETE FROM sluice.feed_streams WHERE (slot, holder) NOT IN (SELECT name, holder FROM sluice.feed_slots WHERE holder IS NOT NULL);
   DELETE FROM sluice.slot_gaps WHERE slot NOT IN (SELECT name FROM sluice.feed_slots);
   DELETE FROM sluice.feed_log WHERE beyond <= (SELECT pg_sluice.restart_position(min(confirmed)) FROM sluice.feed_slots WHERE NOT lost);
 $$;

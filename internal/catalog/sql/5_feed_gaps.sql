@@ -42,7 +42,7 @@ BEGIN
     END IF;
   END LOOP;
   INSERT INTO sluice.publication_names SELECT pubname FROM pg_publication EXCEPT SELECT name FROM sluice.publication_names;
-  UPDATE sluice.publication_names SET gap = now, dropper = own, since = pg_current_wal_insert_lsn(),
+  UPDATE sluice.publication_names SET gap = now, dropper = own, since = sluice.backend_wal_insert_lsn(),
       files = (SELECT jsonb_object_agg(t, jsonb_build_array(pg_sluice.file_of(t), pg_sluice.rows_written(t))) FROM unnest(locked) t)
     WHERE gap IS NULL AND name NOT IN (SELECT pubname FROM pg_publication);
   IF FOUND THEN

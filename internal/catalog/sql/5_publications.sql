@@ -2,7 +2,8 @@
 
 -- A trigger's condition calls this as the row changes, so that nested writes keep their order. Sluice's own moves of rows fire no triggers.
 CREATE FUNCTION pg_sluice.capture(head text, old anyelement, new anyelement, frees bytea, takes bytea) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER
-  SET search_path = pg_catalog, pg_temp SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET bytea_output = 'hex' SET lc_monetary = 'C' AS $$
+  SET search_path = pg_catalog, pg_temp SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET bytea_output = 'hex' SET lc_monetary = 'C'
+  SET extra_float_digits = 1 SET quote_all_identifiers = off AS $$
 DECLARE
   told CONSTANT text[] := string_to_array(sluice.backend_setting('backtrace_functions', false), ',');
   line CONSTANT text := concat(head, ' ', old, new);
@@ -18,56 +19,50 @@ BEGIN
     frees := int8send(0) || int8send(told[10]::bigint) || nullif(frees, '');
     takes := int8send(0) || int8send(told[10]::bigint) || nullif(takes, '');
   END IF;
-  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, pg_current_wal_insert_lsn(), line, frees, takes);
+  INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), told[4]::numeric, told[5]::bigint, told[7]::bigint, sluice.backend_wal_insert_lsn(), line, frees, takes);
   RETURN false;
 END $$;
 
--- A text's statements, without their comments, and with a sign for each string and quoted name.
-CREATE FUNCTION pg_sluice.bare_statements(source text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE STRICT AS $f$
-DECLARE
-  token text;
-  depth integer := 0;
-  bare text[];
-BEGIN
-  WHILE source <> '' LOOP
-    token := substring(source FROM CASE WHEN depth > 0 THEN '^(?:/\*|\*/|[^*/]+|.)'
-      ELSE $r$^(?:/\*|--[^\n\r]*|"[^"]*"|'[^']*'|[eE]'(?:[^'\\]|\\.|'')*'|\$\w*\$|\w[\w$]*|\s+|.)$r$ END);
-    source := substr(source, length(token) + 1);
-    IF depth > 0 OR token = '/*' THEN
-      depth := depth + CASE token WHEN '/*' THEN 1 WHEN '*/' THEN -1 ELSE 0 END;
-      token := ' ';
-    ELSIF token ~ '^\$\w*\$$' THEN
-      source := substr(source, strpos(source, token) + length(token));
-    END IF;
-    bare := bare || CASE WHEN token ^@ '--' THEN ' ' WHEN token ~ '["'']$' THEN '?' ELSE token END;
-  END LOOP;
-  RETURN ARRAY(SELECT s FROM string_to_table(array_to_string(bare, ''), ';') s WHERE s ~ '\S');
-END $f$;
+-- The TRUNCATE statements of a text, with their numbers among all, and as sluice.masked leaves them.
+CREATE FUNCTION pg_sluice.truncations(source text) RETURNS TABLE (number bigint, spelled text, bare text) LANGUAGE sql IMMUTABLE STRICT AS $$
+  SELECT * FROM (
+    SELECT row_number() OVER (ORDER BY start), substr(source, start, length(bare)), bare FROM (
+      SELECT bare, (sum(length(bare) + 1) OVER (ORDER BY n) - length(bare))::integer AS start
+      FROM string_to_table(sluice.masked(source), ';') WITH ORDINALITY AS parts (bare, n)) AS placed
+    WHERE bare ~ '\S') AS statements
+  WHERE bare ~* '^\s*truncate\M';
+$$;
 
-CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
+  cascades CONSTANT text := '\mcascade[\s;]*$';
   stack text;
   frame text[];
   statement text;
 BEGIN
-  -- The frame below this one has the text of PL/pgSQL's statement, or the number of an SQL function's, whose name need not be unique.
+  -- The frame below this one has the text of PL/pgSQL's statements, or the number of an SQL function's, whose name need not be unique.
   GET DIAGNOSTICS stack = PG_CONTEXT;
   frame := regexp_match(stack, '^[^\n]*\nSQL function "([^\n]*)" statement (\d+)');
   IF frame IS NULL THEN
     statement := coalesce((regexp_match(stack, '^[^\n]*?\nSQL statement "(.*?)"\nPL/pgSQL function '))[1], sluice.backend_query());
-    statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
-  ELSE
-    SELECT statements[frame[2]::integer] INTO statement FROM pg_proc, pg_sluice.bare_statements(prosrc) statements
-    WHERE proname = frame[1]::name AND statements[frame[2]::integer] ~* '^\s*truncate\M'
-    ORDER BY strpos(lower(prosrc), lower(tg_table_name)) = 0, pronamespace <> quote_ident(tg_table_schema)::regnamespace;
-    statement := coalesce(statement, '');
   END IF;
-  PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* '\mcascade[\s;]*$')::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
+  IF statement !~ ';\s*\S' THEN
+    statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+  ELSE -- the likeliest of several
+    statement := coalesce((SELECT bare FROM (SELECT statement, NULL UNION ALL SELECT prosrc, pronamespace FROM pg_proc WHERE proname = frame[1]::name) AS texts (source, schema),
+      pg_sluice.truncations(source) WHERE number = coalesce(frame[2]::integer, number)
+      ORDER BY spelled !~* ('(?<![\w$])' || regexp_replace(replace(tg_table_name, '"', '""'), '([ -/:-@[-^`{-~])', '\\\1', 'g') || '(?![\w$])'), bare !~* cascades,
+        schema <> quote_ident(tg_table_schema)::regnamespace, number LIMIT 1), '');
+  END IF;
+  PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* cascades)::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
   RETURN NULL;
 END $$;
 
 -- Whether a row passes a publication's filter, as a digit. Such a filter can use only PostgreSQL's own immutable functions.
-CREATE FUNCTION pg_sluice.passes(filter text, r anyelement) RETURNS integer LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- It is read as watch_publications has printed it.
+CREATE FUNCTION pg_sluice.passes(filter text, r anyelement) RETURNS integer LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp
+  SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET lc_monetary = 'C' SET extra_float_digits = 1 SET bytea_output = 'hex' AS $$
 DECLARE
   passes boolean;
 BEGIN
@@ -146,12 +141,23 @@ BEGIN
     WHERE oid = target AND relkind = 'r';
 END $$;
 
+-- A digest of the OIDs that a table's description has. Shards have different ones, but they change in the same versions of the schema.
+-- It also changes when the table is distributed, since that is when other shards than 0 begin to look.
+CREATE FUNCTION pg_sluice.feed_oids(target oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT left(md5(concat(target, ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target)), EXISTS (SELECT FROM sluice.shard_keys WHERE relation = target),
+    ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped ORDER BY attnum))), 8);
+$$;
+
 -- Gives each published table the triggers for its present layout. Only shard 0 captures the rows that all shards have.
+-- A trigger's id starts with its layout's: ten digits of a digest, and six of the version since which the table has had its OIDs.
+-- So a table that is dropped and made again has another. Eight digits each for those OIDs and for its claims follow.
 CREATE FUNCTION sluice.watch_publications() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
-  SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off AS $$
+  SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off
+  SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET lc_monetary = 'C' SET extra_float_digits = 1 AS $$
 DECLARE
   t record;
   muted CONSTANT boolean := EXISTS (TABLE sluice.muted_publications);
+  version CONSTANT text := (SELECT right('00000' || to_hex(s.version), 6) FROM sluice.schema_version s);
   locked oid[];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc)
@@ -163,15 +169,16 @@ BEGIN
   FOR t IN WITH tables AS MATERIALIZED (
       SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
       WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
+    ), present AS (
+      SELECT tgrelid AS relation, encode(substr(tgargs, 1, length(tgargs) - 1), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
+      FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
     ), wanted AS (
-      SELECT relation, left(md5(layout::text), 16) || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
+      SELECT relation, left(md5(layout::text), 10) || CASE WHEN substr(p.id, 17, 8) = digest THEN substr(p.id, 11, 6) ELSE version END || digest
+          || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
           -- Conditions name columns by their numbers.
           ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1))), 8) AS id, layout, publications,
         (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
-      FROM tables JOIN pg_class ON oid = relation
-    ), present AS (
-      SELECT tgrelid AS relation, encode(substr(tgargs, 1, 24), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
-      FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
+      FROM tables JOIN pg_class ON oid = relation LEFT JOIN (SELECT relation, min(id) AS id FROM present GROUP BY 1) p USING (relation), pg_sluice.feed_oids(relation) digest
     ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
   LOOP
     locked := locked || t.relation;

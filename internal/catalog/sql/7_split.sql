@@ -64,7 +64,7 @@ BEGIN
       array_to_string(ARRAY(SELECT quote_literal(jsonb_array_elements_text(remaking - 0))), ', ')) USING token;
   END LOOP;
   -- Listeners and the change feed get these from the parent.
-  TRUNCATE sluice.notifications, sluice.feed_rows, sluice.feed_log, sluice.feed_layouts, sluice.feed_slots, sluice.slot_gaps;
+  TRUNCATE sluice.notifications, sluice.feed_rows, sluice.feed_log, sluice.feed_layouts, sluice.feed_slots, sluice.slot_gaps, sluice.feed_streams;
   FOR guard IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', guard.tgname, guard.relation);
   END LOOP;

@@ -21,12 +21,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (
@@ -50,6 +50,7 @@ type Config struct {
 	Txns   *txn.Manager
 	Shards *shards.Cluster
 	Oracle *oracle.Client
+	Schema *schema.Cache
 	// Limit is how many bytes a slot may fall behind.
 	Limit int64
 }
@@ -160,17 +161,4 @@ func (f *Feed) nextRound() <-chan struct{} {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.grown
-}
-
-// Position returns one that follows all transactions that were committed before the call.
-func (f *Feed) Position(ctx context.Context) (wal.LSN, error) {
-	s, err := f.store.state(ctx)
-	if err != nil || !s.Used {
-		return s.Head.LSN, err
-	}
-	if err := f.round(ctx, nil); err != nil {
-		return 0, err
-	}
-	s, err = f.store.state(ctx)
-	return s.Head.LSN, err
 }

@@ -168,16 +168,22 @@ func (s *sequencer) list(view *survey.Survey) (found []*transaction, seen []posi
 	}), seen, nil
 }
 
+// lacks returns those of the transactions that are not in the log, and where it will end with them.
+func (h head) lacks(found []*transaction) (fresh []*transaction, end wal.LSN) {
+	fresh, end = slices.DeleteFunc(slices.Clone(found), func(t *transaction) bool { return !h.Less(t.at) }), h.LSN
+	for _, t := range fresh {
+		end += t.size()
+	}
+	return fresh, end
+}
+
 // extend adds those of the transactions that no other gateway has. Without a slot to read them, they only take up positions.
 func (s *sequencer) extend(w *writer, view *survey.Survey, found []*transaction) error {
 	h, err := lockHead(w)
 	if err != nil || !h.Less(view.Snapshot()) {
 		return err
 	}
-	fresh, end := slices.DeleteFunc(slices.Clone(found), func(t *transaction) bool { return !h.Less(t.at) }), h.LSN
-	for _, t := range fresh {
-		end += t.size()
-	}
+	fresh, end := h.lacks(found)
 	oldest := int64(end) - s.store.Limit
 	if found[0].at.IsZero() {
 		oldest = math.MaxInt64

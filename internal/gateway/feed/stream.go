@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,25 +16,27 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/feed/command"
 	"github.com/sluicedb/sluice/internal/gateway/feed/entry"
 	"github.com/sluicedb/sluice/internal/gateway/feed/pgoutput"
+	"github.com/sluicedb/sluice/internal/gateway/feed/spelling"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const (
-	// silenceLimit is for how long a consumer may send nothing. After half of that it is asked to.
-	silenceLimit = time.Minute
 	// sendBytes is how much is gathered for one write.
 	sendBytes = 64 << 10
+	// pieceBytes is how much of a chunk is read at once. One with a large change may exceed what a read can return.
+	pieceBytes = 4 << 20
 )
 
-// readSQL gives the next chunks, or a row of NULLs, with the end of the log.
-const readSQL = `SELECT lsn, first, entries FROM sluice.feed_head
+// readSQL gives the next chunks, or a row of NULLs, with the end of the log. Each comes with its first piece, its end and its size.
+const readSQL = `SELECT lsn, first, substr(entries, 1, $2), beyond, octet_length(entries)::bigint FROM sluice.feed_head
 	LEFT JOIN (SELECT * FROM sluice.feed_log WHERE beyond > $1 ORDER BY beyond LIMIT 4) chunks ON true ORDER BY beyond`
 
 // These end a stream and its connection.
 var (
-	ErrSilent  = sqlerr.New("08006", "terminating connection because the consumer has sent nothing for %v", silenceLimit)
+	ErrSilent  = sqlerr.New("08006", "terminating connection because the consumer has sent nothing within wal_sender_timeout")
 	ErrStopped = sqlerr.New("57P01", "terminating connection due to administrator command")
 )
 
@@ -44,17 +48,36 @@ type Stream struct {
 	// from is where it was asked to start. Read is how far the log has been read, and flushed how far the consumer has confirmed it.
 	from          wal.LSN
 	read, flushed atomic.Uint64
-	// heard is when the consumer last sent a message, in Unix nanoseconds.
-	heard atomic.Int64
+	silence       silence
+	// speller is nil if the consumer takes values as they were captured.
+	speller *spelling.Speller
 	// asked says that it wants a keepalive, and confirmed that flushed has grown.
 	asked, confirmed chan struct{}
 	unsent           []byte
 }
 
+// Client is the session that streams. pg_stat_replication shows its first fields.
+type Client struct {
+	User, Application string
+	Address           string `json:",omitempty"`
+	Port              int    `json:",omitempty"`
+	Connected         time.Time
+
+	Settings shardwire.Settings `json:"-"`
+	// Timeout is its wal_sender_timeout.
+	Timeout time.Duration `json:"-"`
+}
+
 // Open takes a slot for a Stream, which must be closed.
-func (c *Consumer) Open(ctx context.Context, start *command.Command) (*Stream, error) {
-	names, _ := json.Marshal(start.Publications) // cannot fail
-	value, err := c.feed.store.call(ctx, 0, "SELECT pg_sluice.open_slot($1, $2, $3, $4, $5, $6)", start.Slot, c.holder, c.pid, c.leaseEnd(), start.From, string(names))
+func (c *Consumer) Open(ctx context.Context, start *command.Command, client Client) (*Stream, error) {
+	printer := newPrinter(c.feed.store, client.Settings)
+	differing, err := printer.differingTypes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	names, _ := json.Marshal(start.Publications) // neither can fail
+	who, _ := json.Marshal(client)
+	value, err := c.feed.store.call(ctx, 0, "SELECT pg_sluice.open_slot($1, $2, $3, $4, $5, $6, $7)", start.Slot, c.holder, c.pid, c.leaseEnd(), start.From, string(names), string(who))
 	var at struct{ From, Chunk wal.LSN }
 	if err == nil {
 		err = json.Unmarshal(value, &at)
@@ -65,7 +88,11 @@ func (c *Consumer) Open(ctx context.Context, start *command.Command) (*Stream, e
 	s := &Stream{Consumer: c, slot: start.Slot, from: at.From, asked: make(chan struct{}, 1), confirmed: make(chan struct{}, 1)}
 	s.encoder = pgoutput.Encoder{Publications: start.Publications, From: at.From, Emit: s.emit}
 	s.read.Store(uint64(at.Chunk))
-	s.heard.Store(time.Now().UnixNano())
+	s.silence.limit = client.Timeout
+	s.silence.end()
+	if differing != nil {
+		s.speller = spelling.New(differing, printer)
+	}
 	c.feed.streams.Add(1)
 	signal(c.feed.wake)
 	return s, nil
@@ -94,7 +121,7 @@ func (s *Stream) confirm(ctx context.Context, release bool) error {
 // Hear takes the body of a CopyData message. It may be called during Run.
 func (s *Stream) Hear(message []byte) error {
 	const statusSize = 1 + 4*8 + 1
-	s.heard.Store(time.Now().UnixNano())
+	s.silence.end()
 	switch {
 	case len(message) > 0 && message[0] == 'h': // a standby's feedback, which concerns no logical slot
 		return nil
@@ -114,7 +141,7 @@ func (s *Stream) Hear(message []byte) error {
 // Run gives whole messages to send until ctx ends. It reports a failure to fail, which must end a send that is under way.
 func (s *Stream) Run(ctx context.Context, send func([]byte) error, fail func(error)) {
 	s.encoder.Layout = func(id string) (layout *pgoutput.Layout, err error) {
-		rows, err := s.feed.store.read(ctx, "SELECT (SELECT layout::text FROM sluice.feed_layouts WHERE id = $1)", id)
+		rows, err := s.feed.store.read(ctx, "SELECT pg_sluice.read_layout($1)", id)
 		if err == nil {
 			err = json.Unmarshal(rows[0][0], &layout)
 		}
@@ -137,13 +164,13 @@ func (s *Stream) Run(ctx context.Context, send func([]byte) error, fail func(err
 
 // watch stores what the consumer confirms, and ends a stream that has lost its slot or its consumer.
 func (s *Stream) watch(ctx context.Context) error {
-	for s.silence() < silenceLimit {
+	for !s.silence.isOver() {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.feed.stopped:
 			return ErrStopped
-		case <-time.After(tendEvery):
+		case <-time.After(s.silence.checkEvery(tendEvery)):
 		case <-s.confirmed:
 			time.Sleep(minPause) // a consumer may confirm each transaction
 		}
@@ -160,14 +187,20 @@ func passes(err error) bool {
 	return ok && (e.Code == sqlerr.CodeRestart || e.Code == sqlerr.CodeUnknown || e.Code == sqlerr.CodeOverloaded)
 }
 
-func (s *Stream) silence() time.Duration { return time.Since(time.Unix(0, s.heard.Load())) }
-
 func (s *Stream) pump(ctx context.Context, send func([]byte) error) error {
 	flush := func(least int) (err error) {
-		if len(s.unsent) >= least {
-			err, s.unsent = send(s.unsent), s.unsent[:0]
+		if len(s.unsent) < least {
+			return nil
 		}
-		return err
+		messages := s.unsent
+		if s.unsent = s.unsent[:0]; s.speller != nil {
+			resume := s.silence.suspend()
+			messages, err = s.speller.Spell(ctx, messages)
+			if resume(); err != nil {
+				return err
+			}
+		}
+		return send(messages)
 	}
 	var told wal.LSN
 	for asked := true; ; {
@@ -176,7 +209,7 @@ func (s *Stream) pump(ctx context.Context, send func([]byte) error) error {
 		if err != nil {
 			return err
 		}
-		at, silent := max(wal.LSN(s.read.Load()), s.from), s.silence() > silenceLimit/2
+		at, silent := max(wal.LSN(s.read.Load()), s.from), s.silence.isHalfOver()
 		if asked || silent || at > told && !behind {
 			s.keepAlive(at, silent)
 			told = at
@@ -184,7 +217,7 @@ func (s *Stream) pump(ctx context.Context, send func([]byte) error) error {
 		if err := flush(1); err != nil {
 			return err
 		}
-		pause := time.Second
+		pause := s.silence.checkEvery(time.Second)
 		if behind {
 			pause = 0
 		}
@@ -204,17 +237,18 @@ func (s *Stream) pump(ctx context.Context, send func([]byte) error) error {
 // advance encodes the next chunks of the log, and reports whether there are more.
 func (s *Stream) advance(ctx context.Context, flush func(least int) error) (more bool, err error) {
 	at := wal.LSN(s.read.Load())
-	rows, err := s.feed.store.read(ctx, readSQL, int64(at))
-	if passes(err) || err == nil && number(rows[0][0]) <= at {
+	resume := s.silence.suspend()
+	rows, err := s.feed.store.read(ctx, readSQL, int64(at), pieceBytes)
+	if resume(); passes(err) || err == nil && number(rows[0][0]) <= at {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	for _, chunk := range rows {
 		if chunk[1] == nil || number(chunk[1]) != at {
-			return false, sqlerr.New("55000", `can no longer get changes from replication slot "%s"`, s.slot)
+			return false, s.lost()
 		}
-		entries, err := s2.Decode(nil, chunk[2])
+		entries, err := s.unpack(ctx, chunk[2], number(chunk[3]), int(number(chunk[4])))
 		for err == nil && len(entries) > 0 {
 			var next entry.Entry
 			if next, entries, err = entry.Cut(entries); err == nil {
@@ -230,6 +264,27 @@ func (s *Stream) advance(ctx context.Context, flush func(least int) error) (more
 		}
 	}
 	return at < number(rows[0][0]), nil
+}
+
+func (s *Stream) lost() error {
+	return sqlerr.New("55000", `can no longer get changes from replication slot "%s"`, s.slot)
+}
+
+// unpack reads the rest of the chunk that ends at beyond, and returns its entries.
+func (s *Stream) unpack(ctx context.Context, packed []byte, beyond wal.LSN, size int) ([]byte, error) {
+	defer s.silence.suspend()()
+	for packed = slices.Clip(packed); len(packed) < size; {
+		var rows [][][]byte
+		err := persist(ctx, func() (err error) {
+			rows, err = s.feed.store.read(ctx, "SELECT substr(entries, $2, $3) FROM sluice.feed_log WHERE beyond = $1", int64(beyond), len(packed)+1, pieceBytes)
+			return err
+		})
+		if err != nil || len(rows) == 0 {
+			return nil, cmp.Or(err, s.lost())
+		}
+		packed = append(slices.Grow(packed, size-len(packed)), rows[0][0]...)
+	}
+	return s2.Decode(nil, packed)
 }
 
 func appendNow(b []byte) []byte {

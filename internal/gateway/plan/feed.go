@@ -24,8 +24,10 @@ func (a *analysis) feedView(v *pg.RangeVar) *pg.Node {
 	switch {
 	case v.Schemaname != "" && v.Schemaname != "pg_catalog" || v.Alias.GetAliasname() == storedAlias:
 		return nil
-	case v.Relname == "pg_replication_slots" || v.Relname == "pg_publication_tables":
-		query = "SELECT * FROM sluice." + v.Relname
+	case v.Relname == "pg_replication_slots":
+		query = "SELECT s.* FROM sluice.pg_replication_slots r, pg_catalog.jsonb_populate_record(NULL::pg_catalog.pg_replication_slots, pg_catalog.to_jsonb(r)) s"
+	case v.Relname == "pg_publication_tables":
+		query = "SELECT * FROM sluice.pg_publication_tables"
 	case v.Relname != "pg_publication" || !slices.Contains(a.catalog.Halves, 0):
 		return nil
 	case strings.Contains(a.sql, "tableoid"): // as pg_dump asks

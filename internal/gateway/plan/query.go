@@ -136,6 +136,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.textUse, q.TakesCursor = textUse(a.reach.Effects), a.reach.TakesCursor
+	q.AsksPosition = a.reach.Position
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {
 		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}

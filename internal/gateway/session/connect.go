@@ -156,7 +156,7 @@ func (s *session) welcome(startup login.Startup, role *catalog.Role) error {
 		if err := mayReplicate(role, "start WAL sender"); err != nil {
 			return err
 		}
-		s.replication = &replication{s.server.feed.NewConsumer(s.key.PID), func() {}}
+		s.replication = &replication{s.server.feed.NewConsumer(s.key.PID), time.Now(), func() {}}
 	}
 	if err := s.applyDefaults(startup, role); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -17,11 +18,13 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // replication is what a session has if it was opened with replication=database. It then takes commands as well as SQL.
 type replication struct {
 	*feed.Consumer
+	since time.Time
 	// release gives up the snapshot of the last new slot.
 	release func()
 }
@@ -44,6 +47,34 @@ func (r *replication) close() {
 		r.release()
 		r.Close()
 	}
+}
+
+// ownSlotWait bounds a wait for the feed that may be one for the transaction itself. No search for deadlocks sees that.
+const ownSlotWait = 10 * time.Second
+
+// feedPosition returns a position from which the feed has every commit that the transaction's later reads may lack.
+func (s *session) feedPosition() (wal.LSN, error) {
+	ctx := s.env.Context
+	if s.tx.position != 0 {
+		e := sqlerr.New("55P03", "the change feed has not moved for %v", ownSlotWait)
+		e.Hint = "It waits for a transaction that has made a slot. Make each slot in a transaction of its own."
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, ownSlotWait, e)
+		defer cancel()
+	}
+	snapshot := s.tx.snapshot
+	var err error
+	if snapshot.IsZero() && s.started() {
+		if snapshot, err = s.txn.Horizon(); err != nil {
+			return 0, err
+		}
+	}
+	at, err := s.server.feed.Position(ctx, snapshot)
+	if err != nil {
+		return 0, why(ctx, err)
+	}
+	s.tx.position = at
+	return at, nil
 }
 
 // replicate runs the text of a Query message, if it is a replication command.
@@ -79,6 +110,9 @@ func (s *session) runCommand(c *command.Command) error {
 	switch c.Verb {
 	case command.Identify:
 		system, at, err := s.replication.Identify(s.env.Context)
+		if err == nil && s.tx.queried {
+			at, err = s.feedPosition()
+		}
 		if err != nil {
 			return err
 		}
@@ -186,7 +220,7 @@ func (s *session) stream(c *command.Command) error {
 	if s.tx.block {
 		return sqlerr.New("25001", "START_REPLICATION cannot run inside a transaction block")
 	}
-	stream, err := s.replication.Open(s.env.Context, c)
+	stream, err := s.replication.Open(s.env.Context, c, s.asConsumer())
 	if err != nil {
 		return err
 	}
@@ -221,6 +255,15 @@ func (s *session) stream(c *command.Command) error {
 	s.reply('c')
 	s.complete("COPY 0")
 	return nil
+}
+
+func (s *session) asConsumer() feed.Client {
+	v := s.settings.Current
+	c := feed.Client{User: s.user, Application: v.ApplicationName, Connected: s.replication.since, Settings: v.Backend, Timeout: v.SenderTimeout()}
+	if tcp, ok := s.client.(*net.TCPAddr); ok {
+		c.Address, c.Port = tcp.IP.String(), tcp.Port
+	}
+	return c
 }
 
 // hear passes the consumer's messages on. It returns io.EOF at its CopyDone.

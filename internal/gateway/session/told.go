@@ -54,6 +54,9 @@ func (h host) Session() string {
 	if h.work.told.procedural && !h.inBlock() {
 		values["lone"] = "on"
 	}
+	if h.tx.position != 0 {
+		values["feed position"] = h.tx.position.String()
+	}
 	aside := ""
 	if told := h.work.told; len(told.text) <= shortText {
 		values["query"] = told.text

@@ -13,6 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/timestamp"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 const repeatableRead, serializable = "repeatable read", "serializable"
@@ -40,8 +41,8 @@ type transaction struct {
 	before settings.State
 	// private is the catalog with the transaction's own DDL, if it has run any.
 	private *catalog.Catalog
-	// askedPosition says that it has asked for the feed's, as making a slot does.
-	askedPosition bool
+	// position is the feed's that it last asked for, as making a slot does, or zero.
+	position wal.LSN
 	// withinDDL says that DDL is running a query, which it has checked against that catalog.
 	withinDDL bool
 	// first is the catalog of the first statement, and committed the latest without its own DDL.

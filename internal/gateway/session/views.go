@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"encoding/json"
 	"strings"
 	"time"
@@ -103,7 +102,8 @@ func (h host) View(name string) ([]byte, error) {
 		return h.observer().estimates()
 	}
 	if name == plan.FeedPosition {
-		return h.feedPosition()
+		at, err := h.feedPosition()
+		return []byte(at.String()), err
 	}
 	if plan.IsTableStatistics(name) {
 		return h.observer().tableStatistics(name)
@@ -113,23 +113,6 @@ func (h host) View(name string) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(append([]record{}, records...)) // never null
-}
-
-// ownSlotWait bounds a wait for the feed that may be one for the transaction itself. No search for deadlocks sees that.
-const ownSlotWait = 10 * time.Second
-
-func (h host) feedPosition() ([]byte, error) {
-	ctx := h.env.Context
-	if h.tx.askedPosition {
-		e := sqlerr.New("55P03", "the change feed has not moved for %v", ownSlotWait)
-		e.Hint = "It waits for a transaction that has made a slot. Make each slot in a transaction of its own."
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, ownSlotWait, e)
-		defer cancel()
-	}
-	h.tx.askedPosition = true
-	at, err := h.server.feed.Position(ctx)
-	return []byte(at.String()), why(ctx, err)
 }
 
 func (h host) TransactionTime() time.Time { return h.tx.began }

@@ -173,6 +173,13 @@ func (t *Txn) Snapshot() timestamp.Timestamp {
 	return t.core.Pinned()
 }
 
+// Horizon returns the timestamp up to which later statements are sure to see all commits, or zero if they will see all so far.
+// It is not for a transaction with Options.Snapshot.
+func (t *Txn) Horizon() (at timestamp.Timestamp, err error) {
+	err = t.start(func() { at = t.core.Horizon() }) // an earlier statement may be about to take the snapshot
+	return at, err
+}
+
 // SetRole changes the role that later statements run as.
 func (t *Txn) SetRole(name string) { t.begun.Role, t.options.Role = name, name }
 

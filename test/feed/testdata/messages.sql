@@ -133,3 +133,11 @@ UPDATE t SET chosen = k = 1 WHERE k IN (0, 1)
 UPDATE t SET chosen = k = 2 WHERE k IN (1, 2)
 UPDATE t SET chosen = k = 3 WHERE k IN (2, 3)
 UPDATE t SET chosen = k = 4 WHERE k IN (3, 4)
+
+-- a writer's settings change no value and no filter
+CREATE TABLE t (k int PRIMARY KEY, amount real, ratio float8[], place point, kind regtype, note text, tags text[])
+SELECT create_distributed_table('t', 'k')
+CREATE PUBLICATION p FOR TABLE t WHERE (note = 'a\b' AND tags = '{NULL}')
+CREATE FUNCTION note(k int) RETURNS void LANGUAGE sql SET extra_float_digits = 0 SET quote_all_identifiers = on AS $$INSERT INTO t VALUES (k, 1234568, ARRAY[2 / 3::float8], point(1 / 3::float8, 0), 'text', E'a\\b', ARRAY[NULL])$$
+SLOT
+SELECT note(1)

@@ -55,6 +55,8 @@ type Value struct {
 // Opener takes apart values that PostgreSQL has written.
 type Opener struct {
 	Catalog *catalog.Catalog
+	// Opens, if set, chooses the arrays, ranges and composite types to take apart, in place of HoldsDomain.
+	Opens func(*catalog.Catalog, uint32) bool
 	// Plain has the plain values so far that are not NULL, by their types.
 	Plain map[uint32][]*Value
 	types *pgtype.Map
@@ -65,10 +67,13 @@ func (o *Opener) Open(oid uint32, format int16, value []byte) (*Value, error) {
 	if o.types == nil {
 		o.types, o.Plain = pgtype.NewMap(), map[uint32][]*Value{}
 	}
+	if o.Opens == nil {
+		o.Opens = HoldsDomain
+	}
 	if value == nil {
 		return new(Value), nil
 	}
-	if oid = o.Catalog.BaseType(oid); !HoldsDomain(o.Catalog, oid) {
+	if oid = o.Catalog.BaseType(oid); !o.Opens(o.Catalog, oid) {
 		v := &Value{Plain: value}
 		o.Plain[oid] = append(o.Plain[oid], v)
 		return v, nil

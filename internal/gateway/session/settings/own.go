@@ -23,6 +23,7 @@ var own = map[string]rule{
 	"transaction_timeout":                 {"0", milliseconds.upTo(math.MaxInt32)},
 	"idle_in_transaction_session_timeout": {"0", milliseconds.upTo(math.MaxInt32)},
 	"idle_session_timeout":                {"0", milliseconds.upTo(math.MaxInt32)},
+	"wal_sender_timeout":                  {"1min", milliseconds.upTo(math.MaxInt32)},
 	"sluice.retry_timeout":                {"10s", milliseconds.upTo(3600_000)},
 	"sluice.result_buffer":                {"256kB", byteSizes.upTo(64 << 20)},
 	"sluice.gather_memory":                {"1MB", byteSizes.upTo(16 << 20)},

@@ -97,6 +97,13 @@ func (v *Values) Get(name string) (string, bool) {
 	return rule.initial, ok
 }
 
+// SenderTimeout is for how long a consumer of the change feed may be silent. Zero is no limit.
+func (v *Values) SenderTimeout() time.Duration {
+	text, _ := v.Get("wal_sender_timeout")
+	ms, _ := milliseconds.parse(text)
+	return time.Duration(ms) * time.Millisecond
+}
+
 // All yields the settings that have been set.
 func (v *Values) All() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {

@@ -135,6 +135,19 @@ func (a *Attempt) Pinned() timestamp.Timestamp {
 	return a.view.at
 }
 
+// Horizon returns the timestamp up to which the later statements of a free attempt are sure to see all commits.
+// It is zero if they will see all that is committed by now, for which a snapshot that has shown nothing is renewed.
+func (a *Attempt) Horizon() timestamp.Timestamp {
+	v := &a.view
+	if !a.started || a.level != RepeatableRead || v.at.IsZero() {
+		return timestamp.Timestamp{}
+	}
+	if v.stale = v.stale || len(v.seen) == 0 && !a.HasStreams(); v.stale {
+		return timestamp.Timestamp{}
+	}
+	return timestamp.Max(a.Pinned(), v.floor)
+}
+
 // TookSnapshot reports whether the view has a snapshot, Pinned or not.
 func (a *Attempt) TookSnapshot() bool { return !a.view.at.IsZero() }
 

@@ -8,6 +8,8 @@
 
 **Fix.** In the clients' database, PostgreSQL's own view shows the feed's slots to all but the superuser. Nodes tend theirs from another database.
 
-**Cost.** None.
+**A sibling.** `pg_stat_replication` listed no consumer. It now shows those that stream, in the same way.
 
-**Test.** `TestViewsAndFunctionsShowTheFeedsSlots` in `test/feed`.
+**Cost.** A row on shard 0 for each stream.
+
+**Tests.** `TestViewsAndFunctionsShowTheFeedsSlots` and `TestStreamingConsumersAreListed` in `test/feed`.
