@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -57,4 +59,10 @@ func TestANewMemberCatchesUpDuringATransactionOfManySavepoints(t *testing.T) {
 	testcluster.Check(t, os.RemoveAll(cluster.NodeDir(standby.Name)))
 	cluster.Heal(t)
 	job.Run("COMMIT")
+	// It is healthy, but takes no sessions until the primary next logs its open transactions. Later tests connect to it.
+	directly(t, cluster.Primary(t, 0)).Run("CHECKPOINT")
+	testcluster.Eventually(t, "the new member takes sessions", func() bool {
+		conn, err := pgconn.Connect(t.Context(), cluster.SocketDSN(standby))
+		return err == nil && conn.Close(t.Context()) == nil
+	})
 }
