@@ -75,7 +75,7 @@ func (t *term) standings() (all []standing) {
 
 // listLocks serves overview.MethodLocks.
 func (t *term) listLocks(ctx context.Context, _ struct{}) (report overview.Shard, _ error) {
-	before := t.standings()
+	before, began := t.standings(), time.Now()
 	parked := []overview.Lock{}
 	for _, s := range before {
 		if s.Parked && s.awaited.Relation != 0 {
@@ -85,23 +85,25 @@ func (t *term) listLocks(ctx context.Context, _ struct{}) (report overview.Shard
 	if err := t.db.QueryRow(ctx, selectHolders, parked).Scan(&report); err != nil {
 		return report, err
 	}
-	report.Holders = attribute(report.Holders, before, t.standings(), t.began)
+	report.Holders = attribute(report.Holders, before, t.standings(), t.began, began)
 	return report, nil
 }
 
 // attribute gives PostgreSQL's holders to the branches that had them both before and after it listed them.
-func attribute(listed []overview.Holder, before, after []standing, epoch time.Time) (holders []overview.Holder) {
+// It leaves out those that changed hands meanwhile, which would pass for strangers. The first standings were taken by began.
+func attribute(listed []overview.Holder, before, after []standing, epoch, began time.Time) (holders []overview.Holder) {
 	type tenancy struct {
 		session uint64
 		backend int
 	}
 	stayed, byBackend, byXid, byAttempt := map[tenancy]bool{}, map[uint32]int{}, map[uint32]int{}, map[string]int{}
+	lent := map[uint32]bool{0: true} // a prepared transaction has no process, and is always some branch's
 	for _, s := range after {
-		stayed[tenancy{s.Attempt.Session, s.backend}] = true
+		stayed[tenancy{s.Attempt.Session, s.backend}], lent[uint32(s.backend)] = true, true
 	}
 	places := map[*core.Branch]int{}
 	for i, s := range before {
-		places[s.branch], byAttempt[s.Attempt.String()] = i, i
+		places[s.branch], byAttempt[s.Attempt.String()], lent[uint32(s.backend)] = i, i, true
 		holders = append(holders, overview.Holder{PID: s.Attempt.PID(), Session: true, Keeper: s.Keeper, Ending: s.Ending, Since: epoch.Add(s.Since)})
 		if s.backend != 0 && stayed[tenancy{s.Attempt.Session, s.backend}] {
 			byBackend[uint32(s.backend)] = i
@@ -127,7 +129,9 @@ func attribute(listed []overview.Holder, before, after []standing, epoch time.Ti
 			i, known = byXid[h.Locks[at].Xid], true
 		}
 		if !known {
-			holders = append(holders, h)
+			if !lent[h.PID] && !h.Began.IsZero() && h.Began.Before(began) {
+				holders = append(holders, h)
+			}
 			continue
 		}
 		for j := range h.Locks {
