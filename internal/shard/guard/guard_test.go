@@ -47,6 +47,37 @@ func TestFullFileNeedsItsSuccessor(t *testing.T) {
 	s.wantDamage("the end of " + table + ".1")
 }
 
+// countedLengths are fullFiles that count the measurements.
+type countedLengths struct {
+	fullFiles
+	count *atomic.Int64
+}
+
+func (b countedLengths) JudgeLength(file string, size func() (int64, error)) error {
+	b.count.Add(1)
+	return b.fullFiles.JudgeLength(file, size)
+}
+
+// PostgreSQL measures each file of a relation in turn.
+func TestLargeRelationTakesTwoMeasurementsForEachFile(t *testing.T) {
+	const full = 20
+	var count atomic.Int64
+	s := newScene(t, countedLengths{count: &count})
+	names := []string{table}
+	for i := range full {
+		check(os.Truncate(filepath.Join(s.dir, names[i]), segmentSize))
+		names = append(names, nextSegment(names[i]))
+		s.write(names[i+1], 0, tablePages, 'x')
+	}
+	s.first.succeed("measure", names[0], 0, 0)
+	if got := count.Load(); got > 4 { // a slow verdict is begun anew
+		t.Errorf("the first of %d files took %d measurements", len(names), got)
+	}
+	check(os.Remove(filepath.Join(s.dir, names[full])))
+	s.first.start("measure", names[full-1], 0, 0)
+	s.wantDamage(Damage("the end of " + names[full]))
+}
+
 func TestNoFailedReadReturns(t *testing.T) {
 	s := newScene(t, fullFiles{})
 	s.first.start("read", "base/1", 0, 1)

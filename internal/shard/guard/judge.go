@@ -86,7 +86,7 @@ func (j judge) judgeRead(f *file, offset, size int64) error {
 	return nil
 }
 
-// judgeLength takes the name of f, or of a later file of its relation. It replies with the very length that was
+// judgeLength takes the name of f, or of the next file of its relation. It replies with the very length that was
 // judged, since the file may be cut a moment later. PostgreSQL never uses the position that lseek would have set.
 func (j judge) judgeLength(f *file, name string) (reply, error) {
 	length := goOn
@@ -101,7 +101,8 @@ func (j judge) judgeLength(f *file, name string) (reply, error) {
 		err = failure
 	case err != nil:
 		err = asDamage(err)
-	case length.value >= segmentSize: // PostgreSQL would take a missing file for the relation's end, and ask nothing
+	case length.value >= segmentSize && name == f.name:
+		// PostgreSQL would take a missing file for the relation's end, and ask nothing. If the next is there, it asks about that one too.
 		_, err = j.judgeLength(f, nextSegment(name))
 	}
 	return length, err
