@@ -53,7 +53,7 @@ func rootCommand() *cobra.Command {
 	}
 	group("A cluster on this machine:", upCommand(), downCommand(), restartCommand(), restoreCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
-	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), importCommand(), upgradeCommand(), forgetCommand())
+	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), importCommand(), upgradeCommand(), forgetCommand(), acceptLossCommand())
 	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }

@@ -61,6 +61,8 @@ type Status struct {
 	InDoubt int `json:"in_doubt"`
 	// Problem is the last failure that the member has not yet got over.
 	Problem string `json:"problem,omitempty"`
+	// Loss is set by a member that keeps its shard waiting for the operator.
+	Loss *Loss `json:"loss,omitempty"`
 	// PageGuard says whether PostgreSQL's reads are checked, and PageGuardReason why that is refused. Both are empty at first.
 	PageGuard       postgres.GuardState `json:"page_guard,omitempty"`
 	PageGuardReason string              `json:"page_guard_reason,omitempty"`
@@ -90,6 +92,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodStatus, n.answerStatus)
 	link.HandleCall(mux, shardwire.MethodServes, n.answerServes)
 	link.HandleCall(mux, methodSwitch, n.takeOver)
+	link.HandleCall(mux, methodAcceptLoss, n.acceptLoss)
 	link.HandleCall(mux, methodYield, n.yield)
 	link.HandleCall(mux, methodExcuse, n.answerExcuse)
 	link.HandleCall(mux, methodSuccessors, n.answerSuccessors)
@@ -122,6 +125,15 @@ func (n *node) isMember(addr string) bool {
 }
 
 func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
+	status := n.describe()
+	now, _ := n.current()
+	if status.Loss = n.describeLoss(now.Loss); status.Loss != nil {
+		status.Unsound, status.Problem = true, status.Loss.Reason
+	}
+	return status, nil
+}
+
+func (n *node) describe() Status {
 	status := Status{Name: n.Name, Shard: n.Shard, Zone: n.Zone, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
 	n.describeYouth(&status)
 	needs := n.needs()
@@ -132,7 +144,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.member == nil {
-		return status, nil
+		return status
 	}
 	status.PostgresPID, status.Problem = n.postgres.PID(), n.problem
 	status.PageGuard, status.PageGuardReason = n.postgres.Guard()
@@ -156,12 +168,8 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 	if n.full.Load() {
 		status.Problem = "the disk is nearly full"
 	}
-	if n.status.DataLost {
-		status.Unsound = true
-		status.Problem = "no member has the shard's data: put a member's latest directory back"
-	}
 	n.describeArchive(&status)
-	return status, nil
+	return status
 }
 
 func isolation(status election.Status) error {

@@ -48,7 +48,7 @@ func (n *node) awaitOrigin(ctx context.Context, server *postgres.Server, home *h
 			if err := server.Discard(); err != nil {
 				return origin, err
 			}
-			home.Attempt = origin.Attempt
+			home.Attempt, home.Incarnation = origin.Attempt, 0 // a new split counts those anew
 			if err := home.save(); err != nil {
 				return origin, err
 			}

@@ -70,6 +70,8 @@ type node struct {
 	parenting parenting
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
+	// forgotten is set while it waits because the meta nodes have lost their records.
+	forgotten atomic.Pointer[Loss]
 	// shipper is set while this member serves and has an archive.
 	shipper atomic.Pointer[backup.Shipper]
 
@@ -171,6 +173,9 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	if n.Shard < 0 || n.Shard > len(layout.Shards) {
 		return fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d, and a split would add shard %d", n.Shard, len(layout.Shards)-1, len(layout.Shards))
 	}
+	if err := n.awaitRecord(ctx, home); err != nil {
+		return err
+	}
 	server, err := postgres.Open(ctx, postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Name: topology.LinkName(n.Shard, n.Name),
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
@@ -200,7 +205,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	ctx = attempt
 	memory := n.recallFloor(server.Floor(), origin, layout.Replicas)
 	defer memory.close()
-	id, record, err := n.enrol(ctx, home, layout.Replicas, memory.begin)
+	id, record, err := n.enrol(ctx, server, home, layout.Replicas, memory.begin)
 	if err == nil && origin.Stage == topology.Copying {
 		record, err = n.trailParent(ctx, server, origin, id.Index)
 	}
@@ -309,6 +314,9 @@ func (n *node) handle(event election.Event) {
 	if status := n.member.Status(); status != n.status {
 		if status.Serving || status.CaughtUp && status.Task == election.Follow {
 			n.problem = ""
+		}
+		if status.Loss != n.status.Loss && status.Loss.Cause != 0 {
+			slog.Error("the shard waits", "reason", n.describeLoss(status.Loss).Reason)
 		}
 		n.status = status
 		observeStatus(status, n.lag)

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
 
 var errTermOver = errors.New("a later term has begun")
@@ -43,12 +44,20 @@ func (n *node) update(ctx context.Context, shard topology.Shard, change func(*to
 	}
 }
 
+func (n *node) self() topology.Member {
+	return topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone, Version: link.Version}
+}
+
 // enrol gives this node the member's next incarnation, tells began of it, and waits until the shard has all its members.
-func (n *node) enrol(ctx context.Context, home *home, size int, began func(incarnation uint64)) (election.ID, election.Record, error) {
-	self := topology.Member{Name: n.Name, Addr: n.Addr, PostgresAddr: n.PostgresAddr, Zone: n.Zone, Version: link.Version}
+func (n *node) enrol(ctx context.Context, server *postgres.Server, home *home, size int, began func(incarnation uint64)) (election.ID, election.Record, error) {
+	self := n.self()
 	isSelf := func(m topology.Member) bool { return m.Name == n.Name }
 	led := false
 	shard, err := n.topology.Read(ctx, n.Shard)
+	// A member that has never run has acknowledged nothing, so it is no lost disk while it waits for its first copy.
+	if last, _ := shard.Member(n.Name); err == nil && last.Incarnation == 0 && size > 1 {
+		err = server.MarkCleared()
+	}
 	if err == nil && !slices.ContainsFunc(shard.Members, isSelf) {
 		shard, err = n.topology.Register(ctx, n.Shard, self)
 	}

@@ -18,7 +18,8 @@
 //   - The winner has the highest position among two trusted members, or among
 //     all. Its disk may be an old one, so a member is trusted only while that
 //     reaches its floor, and without a floor only once it has caught up.
-//   - Two that are not both trusted do without a damaged member only if they hold what it has shared.
+//   - All means all but the damaged. If two disks show themselves bad, or the winner would lack
+//     what a bad one has shared, only the operator can have it appointed.
 //   - A member leads from no less than it has reported.
 //   - A member follows only from a position on the leader's history, and through
 //     a replication slot made for this term and this incarnation.

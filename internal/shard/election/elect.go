@@ -3,7 +3,7 @@ package election
 // elect takes a term when that looks worthwhile, and as the candidate appoints its winner.
 func (m *Member) elect() {
 	able := func(s State) bool { return !s.Unable }
-	if m.role == Candidate {
+	if m.loss = (Loss{}); m.role == Candidate {
 		if m.quorum(able) != nil {
 			m.suspectAt = m.now + Patience
 		}
@@ -37,35 +37,32 @@ type vote struct {
 	State
 }
 
-// quorum returns the members whose state is ok, if they are enough to elect:
-// two trusted ones, or all. Either way one of them holds each acknowledged commit.
-// A damaged member counts as the one lost disk, if neither other is known to have lost any of its data.
+// states yields this member's state, and those of the others that are current.
+func (m *Member) states(yield func(int, State) bool) {
+	for i := range m.size {
+		p := &m.peers[i]
+		if i == m.id.Index && !yield(i, m.state()) || i != m.id.Index && m.current(p) && !yield(i, p.State) {
+			return
+		}
+	}
+}
+
+// quorum returns the members whose state is ok, if they are enough to judge by: two trusted ones,
+// or all but the damaged. Either way one of them holds each acknowledged commit, unless two disks are bad.
 func (m *Member) quorum(ok func(State) bool) []vote {
 	var votes []vote
-	trusted, damaged, lacking := 0, 0, 0
-	for i := range m.size {
-		s := m.peers[i].State
-		if i == m.id.Index {
-			s = m.state()
-		} else if !m.current(&m.peers[i]) {
-			continue
-		}
+	trusted, damaged := 0, 0
+	for i, s := range m.states {
 		if ok(s) {
 			votes = append(votes, vote{ID{i, m.roster[i]}, s})
 			if s.Trusted {
 				trusted++
 			}
-			if s.Outdated || s.Reported && s.Position.Empty() && !s.Cleared && m.lastServed > 0 {
-				lacking++
-			}
 		} else if s.Damaged {
 			damaged++
 		}
 	}
-	if len(votes) == 2 && damaged == 1 && lacking == 0 {
-		return votes
-	}
-	if trusted < 2 && len(votes) < m.size {
+	if trusted < 2 && len(votes)+damaged < m.size {
 		return nil
 	}
 	return votes
@@ -82,8 +79,7 @@ func (m *Member) appoint() {
 			best = v
 		}
 	}
-	// More disks were lost than a shard can bear. Serving what is left would hide that.
-	if m.lost = best.Position.Timeline < m.lastServed || m.lacksShared(votes, best); m.lost || m.awaitsFetch(votes, best) {
+	if m.loss = m.lossWith(best); m.loss.Cause != 0 || m.awaitsFetch(votes, best) {
 		return
 	}
 	m.role, m.winner = Standby, best.ID
@@ -104,19 +100,6 @@ func (m *Member) awaitsChosen() bool {
 	p := &m.peers[m.chosen.Index]
 	reachable, reported := p.staleAt > 0, m.current(p) && p.Reported
 	return reachable && !reported && !p.Unable
-}
-
-// lacksShared reports whether a damaged member has shared more than the best holds. Then a second disk
-// is bad, or the verdict is false. Two trusted members hold each acknowledged commit even so.
-func (m *Member) lacksShared(votes []vote, best vote) bool {
-	if len(votes) != 2 || votes[0].Trusted && votes[1].Trusted || m.lastServed == 0 {
-		return false
-	}
-	lacks := best.Position.Compare(m.state().Shared) < 0
-	for _, p := range m.others {
-		lacks = lacks || best.Position.Compare(p.Shared) < 0
-	}
-	return lacks
 }
 
 // better ranks by position. Only ties leave room for preferences.

@@ -97,7 +97,7 @@ type (
 		Stale bool
 		// Renew asks for a new copy too, but the data may be sound and so does not count as lost.
 		Renew bool
-		// Cleared means that the member has acknowledged nothing since a Rejoin that was Covered.
+		// Cleared means that the member has acknowledged nothing, or nothing since a Rejoin that was Covered.
 		Cleared bool
 		// Unread means that the member must read its files before it leads or follows.
 		Unread bool
@@ -118,6 +118,8 @@ type (
 		// Stalled means that its PostgreSQL commits nothing, and may not even stop.
 		Stalled bool
 	}
+	// AcceptLoss is the operator's answer to the Loss in a Status. It counts for that election only, and never for NoData.
+	AcceptLoss Loss
 	// Leave says that the node is about to stop. A leader resigns, and no new task starts.
 	Leave struct{}
 )

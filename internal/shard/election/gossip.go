@@ -118,7 +118,7 @@ func (m *Member) state() State {
 	} else if m.fenced != nil && m.now >= m.grant.until && !m.leaving {
 		s.Reported, s.Position, s.Cleared = true, *m.fenced, m.cleared
 	}
-	if s.Damaged = m.damaged && m.now >= m.grant.until; s.Damaged {
+	if s.Damaged = m.damaged && m.now >= m.grant.until; s.Damaged || s.Outdated && s.Reported {
 		s.Shared = m.floor.Record().Shared
 	}
 	return s

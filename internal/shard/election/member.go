@@ -85,8 +85,9 @@ type termState struct {
 	tookAt     time.Duration
 	fetchUntil time.Duration
 	winner     ID
-	// lost means that a quorum has reported and none of it has the shard's data.
-	lost bool
+	loss       Loss
+	// waived is a report from which the operator lets the shard go on, whatever it lacks.
+	waived wal.Position
 
 	// As the leader:
 	appointedAt time.Duration
@@ -180,8 +181,8 @@ type Status struct {
 	Isolated bool
 	// Unread means that it was the primary, and has not led or followed since a Fence left its files to be read.
 	Unread bool
-	// DataLost means that this member's election found no copy of the shard's data.
-	DataLost bool
+	// Loss is why this member, as the candidate, appoints nobody.
+	Loss Loss
 	// Replaced means that a later incarnation has started, so this one should stop.
 	Replaced bool
 }
@@ -198,7 +199,7 @@ func (m *Member) Status() Status {
 	// Without a leader it still counts toward an election, if anybody is there to hold one.
 	counts := m.role == Leader || !isolated || m.leader == ID{} && heard
 	return Status{
-		Term: m.term, Task: m.task.Kind, Leader: m.leader, DataLost: m.lost, Isolated: isolated, Unread: m.unread && !m.serving,
+		Term: m.term, Task: m.task.Kind, Leader: m.leader, Loss: m.loss, Isolated: isolated, Unread: m.unread && !m.serving,
 		Serving:  m.role == Leader && m.serving && !m.resigning,
 		CaughtUp: m.floor.Trusted() && !m.unable && counts && (m.leader == ID{} || m.attached),
 		Replaced: m.roster[m.id.Index] > m.id.Incarnation,

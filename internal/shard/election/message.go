@@ -54,11 +54,11 @@ type State struct {
 	Unable bool `json:",omitzero"`
 	// Damaged means that the member has no data to report, and has waited out the lease that it last granted.
 	Damaged bool `json:",omitzero"`
-	// Shared is how far a Damaged member knows that another's disk has reached.
+	// Shared is how far a Damaged or Outdated member knows that another's disk has reached.
 	Shared wal.Position `json:",omitzero"`
 	// Outdated means that the member's disk is known to lack some of what it has acknowledged.
 	Outdated bool `json:",omitzero"`
-	// Cleared means that the member gave up its data when both others held it, and has acknowledged nothing since.
+	// Cleared means that the member is new or gave up its data when both others held it, and has acknowledged nothing since.
 	Cleared bool `json:",omitzero"`
 	// Unread means that the member is a former primary that must read its files before it leads or follows.
 	Unread bool `json:",omitzero"`

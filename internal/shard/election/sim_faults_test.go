@@ -37,6 +37,8 @@ const (
 	ignoreTimelines     bug = "a disk is compared with the floor without their timelines"
 	leadFromLess        bug = "a member leads from less than the report by which it has won"
 
+	// trustEmptyDisks needs two bad disks, and so has a test of its own.
+	trustEmptyDisks bug = "an empty member counts as one that has acknowledged nothing"
 	// waitForHungMeta costs only time, so it has a test of its own.
 	waitForHungMeta bug = "a member waits for a hung meta node"
 )
@@ -51,6 +53,8 @@ type faults struct {
 	// spoilt is the node that started on an old, empty or damaged disk. There is one at a time, until the shard is whole again.
 	spoilt  *node
 	backups [MaxMembers][]disk
+	// losesMany lifts that limit, but only for disks that show themselves bad. staysUp says that the shard must need no operator.
+	losesMany, staysUp bool
 	// ambush is a fault that waits for a task of its kind to start, to strike in the middle of it.
 	ambush     func(*world, *node)
 	ambushKind TaskKind
@@ -124,18 +128,24 @@ func runFaults(seed uint64, planted bug) *world {
 		size = 1
 	}
 	w := newWorld(seed, size, planted)
+	w.staysUp, w.dropsDials = planted == noBug, seed%3 == 0
+	w.runFaults()
+	w.settle()
+	return w
+}
+
+// runFaults adds kinds of its own choice to the given ones, and ends with all members running.
+func (w *world) runFaults(kinds ...func(*world, *node)) {
 	if w.chance(0.9) {
 		w.settle()
 	}
 	// Each schedule has its own mix, so that rare combinations come up.
-	var kinds []func(*world, *node)
 	for len(kinds) < 8 {
 		kinds = append(kinds, faultKinds[w.rand.IntN(len(faultKinds))])
 	}
 	level := func(high float64) float64 { return high * float64(w.rand.IntN(3)) / 2 * w.rand.Float64() }
 	w.loss, w.lateness, w.slowness, w.taskFailure = level(0.3), level(0.2), level(0.1), level(0.05)
 	w.reboots, w.readTime = level(1), time.Duration(level(float64(4*time.Second)))
-	w.dropsDials = seed%3 == 0
 	gap := 100*time.Millisecond + w.upTo(2*time.Second)
 	for i := 0; i < 30 && w.failure == nil; i++ {
 		w.strike(kinds[w.rand.IntN(len(kinds))])
@@ -154,16 +164,6 @@ func runFaults(seed uint64, planted bug) *world {
 		}
 	}
 	w.restartDead()
-	// Beside a member without data, a damaged one may hold the only copy of a write. Only the operator may give that up.
-	if slices.ContainsFunc(w.current[:w.size], func(n *node) bool { return len(n.disk.log) == 0 && !n.disk.cleared }) {
-		for _, n := range slices.Clone(w.nodes) {
-			if n.disk.damaged || n.disk.hidesDamage() {
-				w.restart(n, &disk{})
-			}
-		}
-	}
-	w.settle()
-	return w
 }
 
 func (w *world) strike(fault func(*world, *node)) {
@@ -214,7 +214,7 @@ func (w *world) reconnect() {
 }
 
 func (w *world) maySpoil(n *node) bool {
-	return w.size > 1 && w.spoilt == nil && n == w.current[n.id.Index]
+	return w.size > 1 && !w.losesMany && w.spoilt == nil && n == w.current[n.id.Index]
 }
 
 func (w *world) spoilDisk(n *node) {

@@ -110,6 +110,9 @@ func (n *node) handle(e Event) {
 		n.member.grant.until = 0
 	}
 	n.member.Handle(n.clock(), e)
+	if loss := n.member.loss; loss.Cause != 0 && n.staysUp {
+		n.fail("member %v asks for the operator: %+v", n.id, loss)
+	}
 	wait := n.member.Wake() - n.clock()
 	if wait <= 0 {
 		n.fail("member %v would spin", n.id)

@@ -196,7 +196,7 @@ func (n *node) fence() {
 	} else if n.stream != nil {
 		n.stream.connection = nil
 	}
-	if n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared, Unread: n.unread()}); n.bug == forgetFloorAtFence {
+	if n.finish(Finished{Position: n.disk.position(), Cleared: n.disk.cleared || n.bug == trustEmptyDisks, Unread: n.unread()}); n.bug == forgetFloorAtFence {
 		n.memory.At.Timeline = 0
 	}
 }

@@ -158,7 +158,7 @@ func TestShardWithoutDataDoesNotStartAfresh(t *testing.T) {
 		w.run(time.Minute)
 		lost := false
 		for _, n := range w.nodes {
-			lost = lost || n.member.Status().DataLost
+			lost = lost || n.member.Status().Loss.Cause == NoData
 		}
 		if w.failure != nil || !lost || w.record.Served != term || w.record.Term > term+1 {
 			t.Errorf("size %d: failure %v, reported %v, record %+v after term %d", size, w.failure, lost, w.record, term)

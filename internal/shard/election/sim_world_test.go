@@ -39,10 +39,10 @@ type world struct {
 	stuck   bool
 }
 
-type figures struct{ Faults, Terms, Commits, Reads, Rejoins, Copies, Fetches int }
+type figures struct{ Faults, Terms, Commits, Reads, Rejoins, Copies, Fetches, Waivers int }
 
 func (f *figures) add(g figures) {
-	*f = figures{f.Faults + g.Faults, f.Terms + g.Terms, f.Commits + g.Commits, f.Reads + g.Reads, f.Rejoins + g.Rejoins, f.Copies + g.Copies, f.Fetches + g.Fetches}
+	*f = figures{f.Faults + g.Faults, f.Terms + g.Terms, f.Commits + g.Commits, f.Reads + g.Reads, f.Rejoins + g.Rejoins, f.Copies + g.Copies, f.Fetches + g.Fetches, f.Waivers + g.Waivers}
 }
 
 func newWorld(seed uint64, size int, planted bug) *world {
@@ -51,7 +51,7 @@ func newWorld(seed uint64, size int, planted bug) *world {
 		w.record.Roster[i] = 1
 	}
 	for i := range size {
-		w.start(i, &disk{})
+		w.start(i, &disk{cleared: true})
 	}
 	w.serveClients()
 	return w

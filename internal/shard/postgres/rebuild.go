@@ -48,7 +48,7 @@ func (s *Server) Discard() error {
 	return errors.Join(s.root.RemoveAll(partialDir), s.unmark())
 }
 
-// MarkCleared notes, before the data is given up, that both other members hold all that this one has acknowledged.
+// MarkCleared notes that both other members hold all that this one has acknowledged: it is new, or about to give up its data.
 func (s *Server) MarkCleared() error { return s.write(clearedMark, "", true) }
 
 // Cleared reports whether that still holds. Then a member that is empty is no lost disk.

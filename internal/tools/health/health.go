@@ -40,6 +40,8 @@ const (
 	Down        = "down"
 	Frozen      = "frozen"
 	Unreachable = "unreachable"
+
+	neverStarted = "never started"
 )
 
 const probeLimit = 2 * time.Second
@@ -51,6 +53,8 @@ type Report struct {
 	InDoubt int       `json:"in_doubt"`
 	Nodes   []Node    `json:"nodes"`
 	Shared  []Sharing `json:"shared,omitempty"`
+	// Waiting has the shards that do not serve because they may lack commits.
+	Waiting []Wait `json:"waiting,omitempty"`
 	// Archive is nil unless shard 0 has a primary with an archive.
 	Archive *backup.Progress `json:"archive,omitempty"`
 	// Rollout is nil unless a meta node is healthy.
@@ -101,6 +105,9 @@ type Member struct {
 	PageGuard       postgres.GuardState `json:"page_guard,omitempty"`
 	PageGuardReason string              `json:"page_guard_reason,omitempty"`
 
+	// Loss is the member's part in the Report's Waiting.
+	Loss *shard.Loss `json:"-"`
+
 	archive *backup.Progress
 }
 
@@ -114,7 +121,7 @@ func (r *Report) Probe(ctx context.Context, dialer *link.Dialer) {
 	}
 	probing.Wait()
 	r.reconcile()
-	r.Shared = r.findSharing()
+	r.Shared, r.Waiting = r.findSharing(), r.findWaits()
 	if first, ok := r.Primary(0); ok {
 		r.Archive = first.archive
 	}
@@ -169,7 +176,7 @@ func (n *Node) Probe(ctx context.Context, dialer *link.Dialer) {
 		var s shard.Status
 		if s, err = shard.AskStatus(ctx, dialer, n.Link()); err == nil {
 			n.PID, n.State, n.Healthy, n.Problem = s.PID, s.State, (s.Primary || s.CaughtUp || s.Forming) && !s.Unsound && !s.Isolated, s.Problem
-			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.LagBytes, s.LagSeconds, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Reading, s.Forming, s.PageGuard, s.PageGuardReason, s.Archive}
+			n.Member = &Member{s.Shard, s.Zone, s.Primary, s.CaughtUp, s.LagBytes, s.LagSeconds, s.Term, s.PostgresPID, n.PostgresAddr, s.InDoubt, s.Unsound, s.Reading, s.Forming, s.PageGuard, s.PageGuardReason, s.Loss, s.Archive}
 		}
 	case Meta:
 		var s meta.Status
@@ -272,6 +279,9 @@ func (r Report) Print(w io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", n.Name, n.Role, n.Addr, pid, healthy, state)
 	}
 	fmt.Fprintln(table)
+	for _, wait := range r.Waiting {
+		fmt.Fprintln(table, wait)
+	}
 	for _, shared := range r.Shared {
 		fmt.Fprintln(table, shared)
 	}

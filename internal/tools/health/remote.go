@@ -41,7 +41,7 @@ func Remote(ctx context.Context, metaAddrs []string, key secret.Secret) (Report,
 			report.Nodes = append(report.Nodes, Node{Name: m.Name, Role: Shard, Addr: m.Addr, Member: &Member{Shard: i, Zone: m.Zone, PostgresAddr: m.PostgresAddr}})
 		}
 		for range known.Replicas - len(s.Members) {
-			report.Nodes = append(report.Nodes, Node{Name: fmt.Sprintf("shard-%d-?", i), Role: Shard, State: "never started", Member: &Member{Shard: i}})
+			report.Nodes = append(report.Nodes, Node{Name: fmt.Sprintf("shard-%d-?", i), Role: Shard, State: neverStarted, Member: &Member{Shard: i}})
 		}
 	}
 	for _, addr := range records.Metas() {

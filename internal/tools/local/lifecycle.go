@@ -29,7 +29,7 @@ const (
 )
 
 // Up starts the nodes that are down, and returns once the cluster serves.
-// Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again.
+// Frozen nodes are left alone. If a cluster that was all down fails to start, Up stops it again, unless it waits for its operator.
 func (c *Cluster) Up(ctx context.Context) error {
 	if err := c.checkFinished(); err != nil {
 		return err
@@ -39,7 +39,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if stop, ok := errors.AsType[*stopped](err); ok && !slices.Contains(started, stop.node) {
 		_, err = c.up(ctx)
 	}
-	if err != nil && len(started) == len(c.Nodes()) {
+	if err != nil && !errors.Is(err, errWaits) && len(started) == len(c.Nodes()) {
 		return errors.Join(err, c.Down())
 	}
 	return err
@@ -61,6 +61,8 @@ func (c *Cluster) up(ctx context.Context) (started []Node, err error) {
 	}
 	return started, nil
 }
+
+var errWaits = errors.New("the nodes are running, but the cluster does not serve")
 
 // stopped is the error for a node that has exited.
 type stopped struct {
@@ -194,6 +196,15 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, lacking func(h
 
 // hopeless returns why a shard without a primary is not going to get one.
 func (c *Cluster) hopeless(r health.Report) error {
+	var losses []string
+	for _, wait := range r.Waiting {
+		if wait.Loss {
+			losses = append(losses, wait.String())
+		}
+	}
+	if len(losses) > 0 {
+		return fmt.Errorf("%w\n%s", errWaits, strings.Join(losses, "\n"))
+	}
 	unsound := map[int]int{}
 	for _, n := range r.Nodes {
 		if n.Member == nil || !n.Unsound {

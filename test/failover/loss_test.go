@@ -1,0 +1,113 @@
+package failover
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/tools/health"
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func command(t *testing.T, c *testcluster.Cluster, args ...string) (string, error) {
+	output, err := exec.CommandContext(t.Context(), c.Program, append(args, "--dir", c.Dir)...).CombinedOutput()
+	return string(output), err
+}
+
+// awaitWait returns once both forms of the status say that a shard waits, and why.
+func awaitWait(t *testing.T, c *testcluster.Cluster, shard int, reason, accept string) {
+	t.Helper()
+	testcluster.Eventually(t, "a wait because "+reason, func() bool {
+		var report health.Report
+		encoded, _ := command(t, c, "status", "--json")
+		text, _ := command(t, c, "status")
+		testcluster.Check(t, json.Unmarshal([]byte(encoded), &report))
+		if n, ok := report.Primary(shard); ok {
+			t.Fatalf("%s serves", n.Name)
+		}
+		return slices.ContainsFunc(report.Waiting, func(w health.Wait) bool {
+			return w.Shard == shard && strings.Contains(w.Reason, reason) && w.AcceptLoss == accept && strings.Contains(text, w.String())
+		})
+	})
+}
+
+func acceptLoss(t *testing.T, c *testcluster.Cluster, name string) {
+	t.Helper()
+	if output, err := command(t, c, "accept-loss", name); err != nil {
+		t.Fatal(output)
+	}
+}
+
+func TestTwoBadDisksWaitForTheOperator(t *testing.T) {
+	for sign, spoil := range map[string]func(*scene, health.Node){
+		"is empty":   (*scene).empty,
+		"is damaged": func(s *scene, n health.Node) { s.must(os.WriteFile(verdictFile(n), []byte("a verdict"), 0o600)) },
+	} {
+		t.Run(sign, func(t *testing.T) {
+			s := newScene(t)
+			s.check()
+			session := cluster.Session(t, 0)
+			session.Run("DROP TABLE IF EXISTS last; CREATE TABLE last (v int)")
+			s.awaitReplay(directly(t, s.primary))
+			s.must(cluster.Kill(s.second.Name))
+			session.Run("INSERT INTO last VALUES (1)")
+			s.must(cluster.Kill(s.primary.Name, s.first.Name))
+			s.empty(s.first)
+			spoil(s, s.primary)
+
+			s.restart(s.first, s.second)
+			awaitWait(t, cluster, 0, "may be on "+s.primary.Name, "")
+			s.restart(s.primary)
+			awaitWait(t, cluster, 0, s.primary.Name+" "+sign, s.second.Name)
+			if output, err := command(t, cluster, "accept-loss", s.first.Name); err == nil || !strings.Contains(output, s.second.Name) {
+				t.Errorf("accepting another member gave %v: %s", err, output)
+			}
+			acceptLoss(t, cluster, s.second.Name)
+			cluster.Heal(t)
+			cluster.Session(t, 0).Want("0", "SELECT count(*) FROM last")
+		})
+	}
+}
+
+func TestClusterWaitsWhenTheMetaNodesHaveLostTheirRecords(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1, Splits: 1})
+	c.Session(t, 0).RunEach("CREATE TABLE kept (id int PRIMARY KEY)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT generate_series(1, 100)")
+	_, err := c.Split(t.Context(), 0, true, io.Discard)
+	testcluster.Check(t, err)
+	forget := func() {
+		testcluster.Check(t, c.Down())
+		for _, name := range []string{"meta-a", "meta-b", "meta-c"} {
+			testcluster.Check(t, os.RemoveAll(c.NodeDir(name)))
+		}
+		if output, err := command(t, c, "up"); err == nil || !strings.Contains(output, "the meta nodes have lost") {
+			t.Fatalf("up gave %v: %s", err, output)
+		}
+	}
+	forget()
+	awaitWait(t, c, 0, "lost their records", "meta")
+	awaitWait(t, c, 1, "lost the split", "")
+	if _, err := command(t, c, "accept-loss", "meta"); err == nil {
+		t.Fatal("the cluster goes on without one of its shards")
+	}
+
+	// New meta nodes can begin with both shards.
+	spec := filepath.Join(c.Dir, "cluster.json")
+	text, err := os.ReadFile(spec)
+	testcluster.Check(t, err)
+	testcluster.Check(t, os.WriteFile(spec, []byte(strings.Replace(string(text), `"shards": 1`, `"shards": 2`, 1)), 0o644))
+	reopened, err := local.Open(c.Dir)
+	testcluster.Check(t, err)
+	c.Spec = reopened.Spec
+	forget()
+	awaitWait(t, c, 0, "lost their records", "meta")
+	awaitWait(t, c, 1, "lost their records", "meta")
+	acceptLoss(t, c, "meta")
+	c.Heal(t)
+	c.Session(t, 0).Want("100", "SELECT count(*) FROM kept")
+}
