@@ -106,6 +106,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodRoom, n.answerRoom)
 	link.HandleCall(mux, methodSize, n.answerSize)
 	link.HandleCall(mux, methodTail, n.answerTail)
+	link.HandleCall(mux, methodPage, n.answerPage)
 	link.HandleCall(mux, methodInstall, n.answerInstall)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)

@@ -70,6 +70,8 @@ type node struct {
 	parenting parenting
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
+	// pagePausedUntil is on the clock of alarm.Now, for each member.
+	pagePausedUntil [election.MaxMembers]atomic.Int64
 	// forgotten is set while it waits because the meta nodes have lost their records.
 	forgotten atomic.Pointer[Loss]
 	// shipper is set while this member serves and has an archive.
@@ -176,12 +178,16 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	if err := n.awaitRecord(ctx, home); err != nil {
 		return err
 	}
-	server, err := postgres.Open(ctx, postgres.Options{
+	options := postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Name: topology.LinkName(n.Shard, n.Name),
 		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.sharedBuffers(layout), MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: n.MaxBackends + ownBackends, Settings: n.Settings,
 		Guarded: !n.Unguarded, NeedsBounds: layout.Replicas > 1, CatchesUp: n.catchesUp, Hears: n.hears,
-	})
+	}
+	if options.Replicated {
+		options.AskOthers = n.askAboutPage
+	}
+	server, err := postgres.Open(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -2,12 +2,41 @@ package damage_test
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// The directory is left as by a release that kept no bounds.
+// The directories are left as by a release that kept no bounds.
+func TestMembersCompareTheirZerosAfterAnUpgrade(t *testing.T) {
+	s := newScene(t, testcluster.Start(t, oneShard))
+	s.Run("CREATE TABLE cold WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")
+	s.Run("VACUUM FREEZE cold")
+	s.restart() // whose checkpoints leave replay nothing to write there
+	file := s.fileOf("cold")
+	s.must(s.cluster.Down())
+	for _, n := range s.cluster.Members(0) {
+		for _, name := range []string{"sluice_bounds", "sluice_extents"} {
+			s.must(os.RemoveAll(filepath.Join(s.cluster.NodeDir(n.Name), "postgres/data", name)))
+		}
+	}
+	s.must(zero(file, nil))
+	s.cluster.Heal(t)
+	_ = s.switchTo(s.victim) // unless it has been found out already
+	s.Session = s.cluster.Session(t, 0)
+	s.Run("SET sluice.retry_timeout = '1min'")
+	s.wantStored("5000", "SELECT count(*) FROM cold")
+	for _, n := range s.cluster.Members(0) {
+		if n.Name != s.victim.Name && strings.Contains(string(s.read(s.cluster.LogFile(n.Name))), postgres.ErrDamaged.Error()) {
+			t.Errorf("%s was called damaged", n.Name)
+		}
+	}
+}
+
+// A shard of one has nobody to ask.
 func TestPagesThatWereZeroedBeforeAnUpgrade(t *testing.T) {
 	s := newScene(t, testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1}))
 	s.Run("CREATE TABLE cold WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 5000) v")

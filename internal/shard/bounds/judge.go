@@ -110,7 +110,7 @@ func (s *Set) LeastPages(f File) int {
 	if t == nil || f.kind != relationData {
 		return 0
 	}
-	return min(max(t.length-f.Block(0), 0), filePages)
+	return min(max(max(t.length, t.grown)-f.Block(0), 0), filePages)
 }
 
 // JudgeLength takes how many pages a file had after the last record that was noted.
@@ -121,10 +121,12 @@ func (s *Set) JudgeLength(f File, pages int) *Loss {
 	return nil
 }
 
-// LearnLength takes the same. From then on the file must keep the pages that were logged before they were written.
+// LearnLength takes the same. From then on the file must keep the pages that were logged before they were written, and those of a build.
 func (s *Set) LearnLength(f File, pages int) {
 	if t := s.tables[relationOf(f)]; t != nil && f.kind == relationData && pages > 0 {
-		s.lengthen(t, min(t.reach, f.Block(pages)))
+		if s.lengthen(t, min(t.reach, f.Block(pages))); t.unbuilt {
+			t.grown = max(t.grown, f.Block(pages))
+		}
 	}
 }
 

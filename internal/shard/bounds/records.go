@@ -126,7 +126,9 @@ func clearedBy(r *wal.Record, b *wal.Block) bound {
 func (s *Set) Note(r *wal.Record, replayed bool) {
 	s.recall(r)
 	s.Unfinished.note(r, s.Version)
-	s.noteRemovals(r)
+	if s.noteRemovals(r); !replayed {
+		s.noteCreation(r)
+	}
 	s.noteShortening(r)
 	s.noteEntries(r, replayed)
 	for i := range r.Blocks {
@@ -174,6 +176,7 @@ func (s *Set) noteLength(r *wal.Record, t *table, pages int, grade bound, replay
 	switch {
 	case grade == 0 || pages > t.reach:
 	case grade.isBuffered() || replayed:
+		t.markBuilt()
 		s.lengthen(t, pages)
 	case r.Xid != 0 && pages > t.length:
 		if s.building[r.Xid] == nil {
@@ -187,7 +190,11 @@ func (s *Set) noteLength(r *wal.Record, t *table, pages int, grade bound, replay
 func (s *Set) noteBuilt(r *wal.Record) {
 	built := func(xid uint32) {
 		for key, pages := range s.building[xid] {
-			if t := s.tables[key]; t != nil && !r.Aborts() {
+			t := s.tables[key]
+			if t == nil {
+				continue
+			}
+			if t.markBuilt(); !r.Aborts() {
 				s.lengthen(t, min(pages, t.reach))
 			}
 		}

@@ -33,7 +33,12 @@ type table struct {
 	cut wal.LSN
 	// dropped is the same, for drops only.
 	dropped wal.LSN
+	// unbuilt is that of IsUnbuilt, and grown the most pages that the relation has had meanwhile. Neither is saved.
+	unbuilt bool
+	grown   int
 }
+
+func (t *table) markBuilt() { t.unbuilt, t.grown = false, 0 }
 
 // word takes a nil table too.
 func (t *table) word(index int) uint64 {
@@ -155,6 +160,7 @@ func (s *Set) Gone(f File, redo wal.LSN) {
 	}
 	if t != nil && t.cut < redo {
 		s.truncate(t, 0)
+		t.markBuilt()
 	}
 	if !f.IsLog() {
 		s.forgetAsides(f)
@@ -164,6 +170,7 @@ func (s *Set) Gone(f File, redo wal.LSN) {
 func (s *Set) cut(key File, kept int, at wal.LSN) {
 	t := s.table(key)
 	t.cut = max(t.cut, at)
+	t.markBuilt()
 	s.truncate(t, kept)
 }
 
@@ -189,7 +196,7 @@ func (s *Set) Tidy(redo wal.LSN) {
 	// A relation that was shortened to nothing stays among the Files, so that its end is noticed.
 	maps.DeleteFunc(s.tables, func(f File, t *table) bool {
 		shortening := s.tables[shorteningOf(f)]
-		return t.reach == 0 && t.cut < redo && (f.IsLog() || shortening == nil || shortening.reach == 0)
+		return t.reach == 0 && t.grown == 0 && t.cut < redo && (f.IsLog() || shortening == nil || shortening.reach == 0)
 	})
 	s.began = max(s.began, redo) // since their cuts are forgotten
 }

@@ -32,18 +32,27 @@ type test func() (*bounds.Loss, error)
 // JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign
 // of damage, or with an error that IsHardship, after which it may be asked again.
 func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) error {
-	return t.eachRead(name, offset, asked, got, t.judge)
+	return t.eachRead(name, offset, asked, got, t.judge, t.judgeZeros)
 }
 
-func (t *Tracker) eachRead(name string, offset int64, asked int, got []byte, judge func(test) error) error {
+// eachRead shows each page to judge, and a relation's pages of zeros then to zeros too.
+func (t *Tracker) eachRead(name string, offset int64, asked int, got []byte, judge func(test) error, zeros func(bounds.File, int, []byte) error) error {
 	file, known := bounds.ParseFile(name)
 	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
 		page, content := (int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]
-		if err := judge(func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }); err != nil {
+		err := judge(t.testRead(file, page, content))
+		if err == nil && file.HasLength() && bounds.Page(content).IsZeros() {
+			err = zeros(file, page, content)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *Tracker) testRead(file bounds.File, page int, content []byte) test {
+	return func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }
 }
 
 // JudgeLength takes a way to measure a file. It fails as JudgeRead does, or with that one's error.

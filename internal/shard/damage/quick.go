@@ -16,7 +16,14 @@ var errUnsure = errors.New("it cannot be passed at once")
 
 // JudgeRead is the Tracker's.
 func (q Quick) JudgeRead(name string, offset int64, asked int, got []byte) error {
-	return q.caughtUp(func() error { return q.t.eachRead(name, offset, asked, got, pass) })
+	return q.caughtUp(func() error { return q.t.eachRead(name, offset, asked, got, pass, q.passZeros) })
+}
+
+func (q Quick) passZeros(file bounds.File, _ int, _ []byte) error {
+	if q.t.unsure.Load() || q.t.set.IsUnbuilt(file) {
+		return errUnsure
+	}
+	return nil
 }
 
 // JudgeLength is the Tracker's.

@@ -43,6 +43,10 @@ type Scrub struct {
 	hasChecksums bool
 	// readings has each file's last.
 	readings map[string]reading
+	// compared has the files about whose pages of zeros the others have answered, while the tracker is unsure.
+	compared map[string]bool
+	// isCompared says that of the file that is being read, so far.
+	isCompared bool
 	// It may work while the clock is ahead of busyUntil. began is the start of the work that is not counted there yet.
 	busyUntil, began time.Duration
 	buffer           []byte
@@ -73,7 +77,7 @@ type request struct {
 func StartScrub(ctx, lifetime context.Context, tracker *Tracker, extents *Extents, nodeIsNew bool) *Scrub {
 	c := &Scrub{
 		server: tracker.server, dir: extents.dir, tracker: tracker, extents: extents, hasChecksums: tracker.options.HasChecksums,
-		readings: map[string]reading{}, busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
+		readings: map[string]reading{}, compared: map[string]bool{}, busyUntil: alarm.Now(), buffer: make([]byte, chunkPages*pageSize), requests: make(chan request),
 	}
 	var patience time.Duration
 	if nodeIsNew && tracker.resumed {
@@ -104,7 +108,23 @@ func (c *Scrub) run(ctx context.Context, passed chan<- struct{}) {
 		for _, r := range served {
 			r.answer <- err
 		}
+		if c.tracker.unsure.Load() && c.hasComparedAll() {
+			c.tracker.becomeSure()
+			clear(c.compared)
+		}
 	}
+}
+
+func (c *Scrub) hasComparedAll() bool {
+	e := c.extents
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for name := range e.Files {
+		if bounds.Covers(name) && !c.compared[name] {
+			return false
+		}
+	}
+	return len(c.compared) > 0
 }
 
 // filesOf returns nil for all files.
@@ -186,10 +206,14 @@ func (c *Scrub) round(ctx context.Context) (failure error) {
 		if !c.hurried && len(c.waiting) > 0 {
 			break // the whole pass comes next
 		}
-		if err := c.read(ctx, name); errors.Is(err, ErrDamaged) || ctx.Err() != nil {
+		c.isCompared = c.tracker.unsure.Load()
+		err := c.read(ctx, name)
+		if errors.Is(err, ErrDamaged) || ctx.Err() != nil {
 			return err
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnlisted) {
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnlisted) {
 			failure = cmp.Or(failure, err)
+		} else if c.isCompared {
+			c.compared[name] = true
 		}
 	}
 	return cmp.Or(failure, c.pace(ctx))
@@ -257,6 +281,9 @@ func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, 
 				return err
 			}
 			continue
+		}
+		if c.isCompared && name.HasLength() && page.IsZeros() {
+			c.isCompared = c.tracker.askOthers(name, first+i)
 		}
 		if pages[i] = page; !name.IsLog() && page.HasPosition() && page.Position() < checkpoint.Redo && !page.IsAllVisible() {
 			unmarked |= 1 << i

@@ -32,6 +32,8 @@ type Options struct {
 	// WatchesFiles asks for each file that goes from a primary to be judged. CheckUp looks for all of them, once it runs.
 	WatchesFiles bool
 	CheckUp      func(context.Context) (missing string, _ error)
+	// AskOthers, if set, returns the answers of those other members that give one soon.
+	AskOthers func(PageQuestion) []wal.LSN
 }
 
 // Tracker lasts for one run of PostgreSQL. Its methods are safe for concurrent use.
@@ -46,6 +48,8 @@ type Tracker struct {
 	consistent atomic.Bool
 	busy       atomic.Bool
 	hasGap     atomic.Bool
+	// unsure says that unsureFile is there.
+	unsure atomic.Bool
 	// complete says that a checkup has found all files.
 	complete atomic.Bool
 	// replayed is a position that replay is known to have passed, and passed is the scanner's.
@@ -96,6 +100,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if t.files.Dir, err = t.data.Open("pg_wal"); err != nil {
 		return nil, err
 	}
+	t.unsure.Store(options.AskOthers != nil && options.Dir.exists(unsureFile))
 	if options.Copied { // and so its control file does not say yet where replay begins
 		return t, t.removeSaved()
 	}
@@ -243,6 +248,7 @@ func (t *Tracker) reachRedo() error {
 	if err != nil || t.scanner == nil {
 		t.begin(bounds.New(t.options.Server, redo), redo)
 		t.notePrepared()
+		t.noteUnsure()
 	}
 	return nil
 }

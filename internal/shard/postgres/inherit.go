@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/sluicedb/sluice/internal/shard/damage"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Bounds that a member learns from its own disk take earlier damage for the truth. So they come from where the data came from.
@@ -36,6 +37,27 @@ func (s *soundness) InheritBounds(ctx context.Context, upstream Upstream) error 
 	}
 	defer journal.Close()
 	return p.tracker.Inherit(journal)
+}
+
+// AnswerPage tells a member that has no bound for a page how new that is here.
+func (s *soundness) AnswerPage(ctx context.Context, q damage.PageQuestion) (wal.LSN, error) {
+	p := s.running.Load()
+	if p == nil {
+		return 0, errNotRunning
+	}
+	at, err := p.tracker.AnswerPage(q)
+	if !errors.Is(err, damage.ErrBehind) {
+		return at, err
+	}
+	conn, err := p.Connect(ctx, false)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	if _, err := p.askReplayed(ctx, conn); err != nil {
+		return 0, err
+	}
+	return p.tracker.AnswerPage(q)
 }
 
 // openTar passes on a tar file without its end, so that more can follow.

@@ -32,7 +32,9 @@ import (
 
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/shard/room"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Entries of the server's directory.
@@ -99,6 +101,8 @@ type Options struct {
 	CatchesUp func(member int) bool
 	// Hears, if set, reports whether another member's node is there.
 	Hears func(member int) bool
+	// AskOthers, if set, puts a question to the other members' AnswerPage.
+	AskOthers func(damage.PageQuestion) []wal.LSN
 }
 
 // Server is one PostgreSQL and its files.
