@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
@@ -66,7 +67,7 @@ func (n *node) followsAgain(ctx context.Context) bool {
 	if err != nil || status.Task != election.Follow {
 		return false
 	}
-	for rest(ctx, election.Heartbeat) {
+	for alarm.Sleep(ctx, election.Heartbeat) {
 		if winner, err := AskStatus(ctx, n.dialer, n.peer(status.Leader.Index).Addr); err == nil && winner.Primary {
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -92,7 +93,7 @@ func (n *node) awaitRecord(ctx context.Context, home *home) error {
 	}
 	slog.Error("this member waits", "reason", loss.Reason)
 	for n.forgotten.Store(loss); n.forgotten.Load() != nil; {
-		if !rest(ctx, election.Heartbeat) {
+		if !alarm.Sleep(ctx, election.Heartbeat) {
 			return ctx.Err()
 		}
 	}

@@ -17,8 +17,8 @@ Calling a gap damage was rejected, since all members meet one together, on disks
 
 **What is left.**
 
-- `upgrade-learns-bounds-from-own-disk`. Releases up to 0.3.0 kept no bounds for some or all pages, and earlier base backups have none. In a shard of three, the members could compare all their pages before the first serves. That was not built.
+- `upgrade-learns-bounds-from-own-disk`. Releases up to 0.3.0 kept no bounds for some or all pages, and earlier base backups have none. In a shard of three, the members now [compare their zeros](upgrade-learns-own-damage.md). Outdated pages still pass.
 - A shard of one has nobody to ask after a gap. A primary with a gap serves until a standby has caught up, and one that has a gap too takes that primary's bounds.
-- `unlogged-pages-are-lost`. The node [cannot know](../page-bounds.md#what-cannot-be-known) of a page before its record is flushed, without trapping every write. Tables that are declared `UNLOGGED` are not concerned, since Sluice logs them.
+- `unlogged-pages-are-lost`. The node [cannot know](../page-bounds.md#what-cannot-be-known) of a page before its record is flushed, without trapping every write. [An index's build](index-build-logs-lost-page.md) is partly covered. Tables that are declared `UNLOGGED` are not concerned, since Sluice logs them.
 
 **Tests.** `inherit_test.go` in `shard/postgres`. `unknown_test.go` in `test/damage` shows the two open bugs.
