@@ -23,7 +23,11 @@ That way exists because PostgreSQL refuses an import once a transaction has an x
 
 The branch imports its snapshot if it can (`shard/core/anchor.go`). No time matters then, and no commit is held. A read-only branch leaves the node's own savepoint for that moment.
 
+Running the test with every such limit cut to a millisecond showed one sibling. A branch about to import waited only a second for commits on other keys, and a later read of one's table then failed. A commit that is decided depends on no other shard, so it is now waited for as long as one on the statement's own keys.
+
 ## What is left
+
+An undecided commit is still passed after a second, since its home or gateway may hang. So a home that stands still for that long can cost others a restart.
 
 `ACCESS EXCLUSIVE` cannot import. Nor can a lock under a savepoint, which includes `SHARE` and stronger on several shards. Their holds now last 4 s, which is more than a link may be silent, and less than the 5 s for which others wait for a commit. If a gateway freezes in that round trip, commits wait until its link ends, for 3 s in place of one.
 
