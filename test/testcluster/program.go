@@ -12,11 +12,13 @@ import (
 	"github.com/sluicedb/sluice/test/nodeprogram"
 )
 
+const givenProgram = "SLUICE_TEST_PROGRAM"
+
 // Program returns the path of the sluice program, which it builds if need be.
 //
 // $SLUICE_TEST_PROGRAM names one that is built already, without crash points, so that a test binary needs no checkout.
 func Program(crashPoints bool) (string, error) {
-	if built := os.Getenv("SLUICE_TEST_PROGRAM"); built != "" && !crashPoints {
+	if built := os.Getenv(givenProgram); built != "" && !crashPoints {
 		return filepath.Abs(built)
 	}
 	return programs[crashPoints]()

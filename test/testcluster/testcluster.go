@@ -44,6 +44,8 @@ type Options struct {
 	Hosts map[string]string
 	// CrashPoints builds the nodes with crash points, for CrashAt.
 	CrashPoints bool
+	// FirstStart asks for a cluster that has never run, with a secret of its own. Others may be copies of a stopped one.
+	FirstStart bool
 }
 
 // Cluster is a local cluster that serves.
@@ -73,7 +75,7 @@ func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) 
 	if !*noShared {
 		if c, err = Prepare(options); err == nil {
 			*cluster = c
-			err = c.up()
+			err = c.start(options)
 		}
 	}
 	code := 1
@@ -97,7 +99,7 @@ func Main(m *testing.M, cluster **Cluster, options Options, cleanups ...func()) 
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)
-	c.Heal(t)
+	Check(t, c.start(options))
 	return c
 }
 
@@ -163,6 +165,15 @@ func (c *Cluster) Close(keep bool) error {
 		return err
 	}
 	return errors.Join(err, os.RemoveAll(c.Dir))
+}
+
+func (c *Cluster) start(options Options) error {
+	if options.copies() {
+		if err := c.copyTemplate(options); err != nil {
+			return err
+		}
+	}
+	return c.up()
 }
 
 func (c *Cluster) up() error {
