@@ -104,6 +104,8 @@ Smaller savings:
 - Each batch checked that the program was up to date, for a second and under one lock. The runner now builds it once.
 - 119 tests in packages with a shared cluster never use it. The runner finds them by the names that they mention, and starts none for their batches.
 
+**Copies of stopped clusters.** A start and stop of three lone shards cost 10.5 to 14.3 CPU-seconds, and 4.2 to 5.6 from a copy, in five pairs on one to four cores. The first plan gave each batch a network namespace, so that the stored ports would fit. None is needed: meta nodes found etcd anew at whatever addresses they are given, and shard nodes announce theirs. Copies share a secret, so the original runs on a loopback address that no copy uses. `go test` alone uses copies too, or a test could pass for its author and fail in CI. Clusters with replicas or archives stay new, since their tests are about terms and timelines. No test had to change.
+
 A profile of three packages showed no one cost to remove. Nearly half is the kernel's, much of it waking threads on other processors, and the page guard takes 7 to 12% in the nodes and up to as much in PostgreSQL.
 
 ### Every run
@@ -111,3 +113,6 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Run | Machine | Time | CPU-seconds of the tests | Failed |
 | --- | --- | --- | --- | --- |
 | Gate, with guessed weights and fewer marks | shared, load 200 | 27 min | 22,500 | `TestSortsTogetherLeaveTheReserve`, `TestDamagedMemberCopiesAnew` |
+| Gate, with copies | shared, load 160 | 19 min, warm cache | 14,700 | `TestDamagedMemberCopiesAnew`, for a standby that the test before had left unready |
+
+The weights from these two runs were cut by 20 to 35%, as a guess at an idle machine.

@@ -15,6 +15,8 @@ type suite struct {
 	packages []string
 	// only and except, if set, choose among the packages' tests.
 	only, except *regexp.Regexp
+	// subtests adds some subtests of tests that are not chosen.
+	subtests map[string][]string
 	// depth chooses among them by their kinds.
 	depth depth
 	// race builds with the race detector, and short leaves out what needs a server.
@@ -74,8 +76,9 @@ func findSuite(name string) (*suite, error) {
 		s.packages, s.race, s.short, s.depth = unitPackages, true, true, onlyDeep
 	case strings.HasPrefix(name, "./"):
 		s.packages = []string{name}
-	case isVersion: // recovery, a short "sluice verify", and what the feed takes from PostgreSQL's views and texts
-		s.packages, s.postgres = []string{"./internal/shard/postgres", "./test/verify", "./test/feed"}, major
+	case isVersion: // recovery, a short "sluice verify", and tests of what differs between versions
+		s.packages, s.postgres = []string{"./internal/shard/postgres", "./test/verify", "./test/feed", "./test/sql"}, major
+		s.subtests = map[string][]string{"TestScripts": {"returning_rows", "deferred_order"}}
 		s.only = regexp.MustCompile(`Proof|PreparedTransactionSurvives|Truncated|Damage$|OneLostWrite|FlippedBitInALog|LossOfPowerOnAll|PromisesHoldWhileNodesFail|` +
 			`DebeziumsStart|ShowTheFeedsSlots|StreamingConsumersAreListed|TruncateInCodeHasItsOwnOptions|CopyAndThePositionBeforeIt`)
 	default:
@@ -104,6 +107,9 @@ func (s *suite) prepare(ctx context.Context) error {
 
 // parts returns what the suite runs of a test.
 func (s *suite) parts(test string, m mark) []part {
+	if some := s.subtests[test]; some != nil {
+		return mark{m.kind, some}.divide(test)[1:]
+	}
 	if s.except != nil && s.except.MatchString(test) || s.only != nil && !s.only.MatchString(test) {
 		return nil
 	}
