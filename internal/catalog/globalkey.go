@@ -203,9 +203,7 @@ func (c *Catalog) leavesItsRow(r *Relation, f *Function) bool {
 
 // BoundTrigger names a trigger that is only right on the shard of a proposed row, or returns "".
 func (c *Catalog) BoundTrigger(r *Relation) string {
-	bound := func(t Trigger) bool {
-		return t.proposes() && c.roams(t.Function) && c.functionByOID[t.Function].atHome == ""
-	}
+	bound := func(t Trigger) bool { return t.proposes() && c.needsHome(t.Function) }
 	if i := slices.IndexFunc(r.Triggers, bound); i >= 0 {
 		return r.Triggers[i].Name
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
-// A trigger that needs calls only where an upsert fires it on another shard than its row's gets two bodies: its own for a row
-// that is at home, and one with calls. It has the effects of both.
+// A trigger that needs calls only where an upsert or a move fires it on another shard than its row's gets two bodies: its own for
+// a row that is at home, and one with calls. It has the effects of both.
 
 // homeTest returns SQL for whether f's row is at home, or "" if f needs calls there too.
 func (c *Catalog) homeTest(f *Function) string {
@@ -24,7 +24,12 @@ func (c *Catalog) homeTest(f *Function) string {
 	if len(slices.Compact(keys)) != 1 {
 		return ""
 	}
-	return "pg_catalog.textne(tg_op, 'INSERT') OR pg_catalog.int4eq(sluice.shard_of(" + keys[0] + "), sluice.own_shard())"
+	return "pg_catalog.texteq(tg_op, 'DELETE') OR pg_catalog.int4eq(sluice.shard_of(" + keys[0] + "), sluice.own_shard())"
+}
+
+// needsHome reports whether a trigger's function is only right on the shard of its row.
+func (c *Catalog) needsHome(function uint32) bool {
+	return c.roams(function) && c.functionByOID[function].atHome == ""
 }
 
 // CallsAtHome is CallsRowByRow, for a statement that has sent each row to its own shard.

@@ -51,7 +51,7 @@ func (c *Catalog) ownRelocationObstacle(r *Relation, write routine.Table) string
 		switch {
 		case t.Always && t.On&(Insert|Delete) != 0:
 			return "trigger " + t.Name + " fires for replicas, and would take the move for a DELETE and an INSERT"
-		case t.On&Update != 0 && c.roams(t.Function):
+		case t.On&Update != 0 && c.needsHome(t.Function):
 			return "trigger " + t.Name + " uses the rows of one shard"
 		}
 	}

@@ -146,3 +146,39 @@ func TestABeforeTriggerMakesNoCallForARowAtHome(t *testing.T) {
 	s.Run("INSERT INTO members VALUES (%d, 'm%d') ON CONFLICT (email) DO NOTHING", s.clubOn(0), s.clubOn(1))
 	s.Want("2", "SELECT count(*) FROM stacks WHERE club = %d", s.clubOn(0))
 }
+
+// Each proposed row has the id of a third one, which only matters if it meets none.
+func TestAnUpsertBlamesNoThirdRowWhenItsOwnHasMoved(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 3, Replicas: 1, Gateways: 1})
+	mover, near := s.cluster.Session(t, 0), s.clubOn(0)
+	s.Run("INSERT INTO members VALUES (%d, 'ann', 1), (%[1]d, 'bob', 2), (%d, 'cy', 3), (%[2]d, 'di', 4)", near, s.clubOn(2))
+	const onConflict = " ON CONFLICT (email) DO UPDATE SET visits = members.visits + 1"
+	for _, rows := range []string{
+		"(%[1]d, 'ann', 2)" + onConflict,
+		"(%[1]d, 'ann', 3)" + onConflict,
+		"(%[1]d, 'ann', 3), (%[1]d, 'di', 9)" + onConflict + ", email = excluded.email",
+	} {
+		for _, level := range levels {
+			s.Run("UPDATE members SET club = %d, visits = 0 WHERE id = 1", near)
+			mover.RunEach("BEGIN", "SELECT FROM members WHERE id = 1 FOR UPDATE")
+			s.Run("BEGIN ISOLATION LEVEL %s", level)
+			id := s.ID()
+			wait := s.Start("INSERT INTO members VALUES "+rows, near)
+			mover.AwaitBlocked(id)
+			mover.Run("UPDATE members SET club = %d WHERE id = 1; COMMIT", s.clubOn(1))
+			if _, err := wait(); err != nil {
+				t.Fatalf("%s at %s: %v", rows, level, err)
+			}
+			s.Want("1", "COMMIT; SELECT visits FROM members WHERE id = 1")
+		}
+	}
+	// True duplicates stay so, whatever the transaction has done before.
+	for _, before := range []string{"SELECT", "UPDATE members SET club = club + 1", "LOCK members", "ALTER TABLE members ADD note text"} {
+		for _, taken := range []int{2, 3} {
+			s.RunEach("BEGIN", "SELECT count(*) FROM members", before)
+			s.Fails("23505", fmt.Sprintf("INSERT INTO members VALUES (0, 'di', 9) ON CONFLICT (email) DO UPDATE SET id = %d", taken))
+			s.Run("ROLLBACK")
+		}
+	}
+	s.audit()
+}

@@ -22,11 +22,13 @@ CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
   SELECT nullif(sluice.backend_setting('sluice.key_round', true), '')::bigint;
 $$;
 
--- A count would be rolled back with a savepoint, and come again.
+-- Orders notes, and tells rounds apart. Each note writes over 64 bytes of WAL. A clock can step back, and a count would with a savepoint.
+CREATE FUNCTION pg_sluice.moment() RETURNS bigint LANGUAGE sql RETURN (pg_current_wal_insert_lsn() - '0/0')::bigint / 64;
+
 CREATE FUNCTION pg_sluice.open_round() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
   SET CONSTRAINTS sluice.keys_checked DEFERRED;
-  RETURN set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true);
+  RETURN set_config('sluice.key_round', pg_sluice.moment()::text, true);
 END $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
@@ -47,7 +49,7 @@ BEGIN
     this_round := pg_sluice.open_round();
   END IF;
   INSERT INTO sluice.key_notes VALUES (own, this_round, NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards),
-    clock_timestamp(), left(key, 24), pg_sluice.digest(value), owner, change, left(shown, 8192), subject, nullif(substr(key, 25), ''));
+    pg_sluice.moment(), left(key, 24), pg_sluice.digest(value), owner, change, left(shown, 8192), subject, nullif(substr(key, 25), ''));
   RETURN false;
 END $$;
 
@@ -96,17 +98,18 @@ BEGIN
       RETURN;
     END IF;
     OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, e, net.shown, to_json(net.subject),
-      CASE WHEN kind > 1 THEN (extract(epoch FROM noted) * 1000000)::bigint WHEN e < 0 THEN first_turn ELSE last_claim END
+      CASE WHEN kind > 1 THEN noted WHEN e < 0 THEN first_turn ELSE last_claim END - this_round
     FROM (
       SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change)::integer AS change, min(noted) AS noted, min(n.shown) AS shown,
-        min(n.turn) AS first_turn, max(n.turn) FILTER (WHERE change >= 0) AS last_claim, (min(ARRAY[command, change]) FILTER (WHERE change <> 0))[2] AS began,
+        min(n.turn) AS first_turn, max(n.turn) FILTER (WHERE change >= 0) AS last_claim, (min(ARRAY[noted, change]) FILTER (WHERE change <> 0))[2] AS began,
         -- While a key is being filled, 0 says that a row still has a value. That counts unless a row has lost it since.
-        bool_or(change = 0) AND (max(ARRAY[command, change]))[2] >= 0 AS kept
-      FROM (SELECT *, CASE WHEN place IS NULL THEN command ELSE min(command) OVER (PARTITION BY place) END AS turn
-        FROM (SELECT *, cmin::text::bigint AS command FROM sluice.key_notes WHERE xid = own AND round = this_round) own_notes) n
-      GROUP BY 1, 2, 3, 4, 5, CASE WHEN change IN (2, 3) THEN command END, CASE WHEN change IN (2, 3) THEN noted END
+        bool_or(change = 0) AND (max(ARRAY[noted, change]))[2] >= 0 AS kept
+      FROM (SELECT *, CASE WHEN place IS NULL THEN noted ELSE min(noted) OVER (PARTITION BY place) END AS turn
+        FROM sluice.key_notes WHERE xid = own AND round = this_round) n
+      GROUP BY 1, 2, 3, 4, 5, CASE WHEN change IN (2, 3) THEN noted END
     ) net, unnest(CASE WHEN kind > 1 THEN ARRAY[kind] WHEN change <> 0 THEN array_fill(sign(change)::integer, ARRAY[abs(change)])
-      WHEN began < 0 THEN '{-1, 1}' WHEN kept THEN '{1}' WHEN began > 0 THEN '{0}' END) e ORDER BY 4, noted;
+      -- A deferrable key notes that a row has been evicted before it notes the update. Only the row's new shard claims its value.
+      WHEN began < 0 AND sluice.shard_of_hash(net.owner) = sluice.own_shard() THEN '{-1, 1}' WHEN kept THEN '{1}' WHEN began > 0 THEN '{0}' END) e ORDER BY 4, noted;
   END IF;
   LOOP
     FETCH rest INTO key, digest, owner, event, shown, subject, turn;
@@ -158,14 +161,15 @@ $$;
 -- An upgrade drops the functions that it has not written.
 UPDATE pg_proc SET proname = proname WHERE oid IN (SELECT pg_sluice.key_functions(''));
 
--- Makes those entries that do not exist, and returns the others. It waits for whoever is making or removing one.
+-- Makes those entries that do not exist, and returns the others, with no version if they are the transaction's own. It waits for whoever is making or removing one.
 -- Unless they are to be kept, it deletes them again. Other writers of their values still wait for the transaction.
-CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], kept boolean, token bytea) RETURNS TABLE (digest uuid, owner bigint)
+CREATE FUNCTION sluice.reserve_keys(key text, digests uuid[], owners bigint[], kept boolean, token bytea) RETURNS TABLE (digest uuid, owner bigint, version xid)
   LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   made tid[];
   taken uuid[];
   takers bigint[];
+  versions xid[];
 BEGIN
   PERFORM sluice.authorize(token);
   LOOP
@@ -176,8 +180,9 @@ BEGIN
       EXECUTE format('DELETE FROM %s WHERE ctid = ANY ($1)', pg_sluice.entries(key)) USING made;
     END IF;
     EXIT WHEN digests IS NULL;
-    EXECUTE format('SELECT array_agg(digest), array_agg(owner) FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) INTO taken, takers USING digests;
-    RETURN QUERY SELECT unnest(taken), unnest(takers);
+    EXECUTE format('SELECT array_agg(digest), array_agg(owner), array_agg(CASE WHEN NOT sluice.is_own(tableoid, ctid, xmin) THEN xmin END)
+      FROM %s WHERE digest = ANY ($1)', pg_sluice.entries(key)) INTO taken, takers, versions USING digests;
+    RETURN QUERY SELECT unnest(taken), unnest(takers), unnest(versions);
     -- At READ COMMITTED an entry may have gone between the two.
     SELECT array_agg(d), array_agg(o) INTO digests, owners FROM unnest(digests, owners) AS wanted (d, o)
       LEFT JOIN unnest(taken) AS seen ON seen = d WHERE seen IS NULL;

@@ -51,7 +51,7 @@ BEGIN
   END IF;
   first := NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = pg_sluice.leaving() AND guards);
   INSERT INTO sluice.key_notes (xid, round, guards, noted, key, owner, shown, subject)
-    VALUES (own, pg_sluice.leaving(), first, clock_timestamp(), target, hash, encode(image, 'base64'), ARRAY[CASE WHEN NOT stays THEN place::text END, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
+    VALUES (own, pg_sluice.leaving(), first, pg_sluice.moment(), target, hash, encode(image, 'base64'), ARRAY[CASE WHEN NOT stays THEN place::text END, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
   RETURN first;
 END $$;
 

@@ -571,7 +571,7 @@ DECLARE
 BEGIN
   PERFORM sluice.authorize(token);
   IF back THEN
-    target := coalesce(source, set_config('sluice.key_round', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint::text, true)::bigint);
+    target := coalesce(source, set_config('sluice.key_round', pg_sluice.moment()::text, true)::bigint);
     source := -shelf;
   END IF;
   SET CONSTRAINTS sluice.keys_checked DEFERRED;

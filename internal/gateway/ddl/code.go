@@ -52,7 +52,7 @@ func (c *change) runCode(source string) error {
 		// It may have used a partition that it made itself.
 		return staysOnShardZero(c.after.Analyze(source))
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
-		return c.explainUnmoved(c.explainForeignKey(c.everywhere(block)))
+		return c.explainRowTest(c.explainUnmoved(c.explainForeignKey(c.everywhere(block))))
 	}
 	return c.everywhere(single)
 }

@@ -170,7 +170,7 @@ func (c *change) run() error {
 	}
 	return c.runGuarded(single, func() error {
 		if err := c.everywhere(single); err != nil {
-			return c.explainForeignKey(err)
+			return c.explainRowTest(c.explainForeignKey(err))
 		}
 		return c.checkCopiedIndexes()
 	})

@@ -77,7 +77,7 @@ func (e *execution) gather(step *physical.Step, later []*physical.Step) error {
 // keep notes the end of such a step.
 func (e *execution) keep(step *physical.Step, gathered *table, err error) error {
 	if err != nil {
-		return e.run.keyWrites.explainMisplaced(err)
+		return e.run.explainUpsert(err)
 	}
 	e.job.changed = e.job.changed || step.Effect != shardwire.Reads
 	e.tables = append(e.tables, gathered)

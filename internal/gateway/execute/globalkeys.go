@@ -39,6 +39,8 @@ type keyWrites struct {
 	result           checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error
+	// meetings are those of the statement's upserts.
+	meetings []globalkey.Meeting
 }
 
 // watchKeys has the statement followed in this way.
@@ -184,11 +186,11 @@ func (c *checked) runAndCheck() error {
 	for {
 		messages, err := c.inner.Next()
 		if err != nil {
-			return c.run.blameStrays(c.run.keyWrites.explainMisplaced(err))
+			return c.run.blameStrays(c.run.explainUpsert(err))
 		}
 		if messages == nil {
 			c.tag = c.inner.appendTag(nil)
-			return c.run.checkGlobalKeys()
+			return c.run.explainUpsert(c.run.checkGlobalKeys())
 		}
 		c.chunk = append(binary.BigEndian.AppendUint32(c.chunk[:0], uint32(len(messages))), messages...)
 		if err := c.kept.Append(c.chunk); err != nil {

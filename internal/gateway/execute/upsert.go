@@ -1,11 +1,14 @@
 package execute
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
+	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -41,6 +44,7 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 	if err != nil {
 		return nil, false, err
 	}
+	r.keyWrites.meetings = append(r.keyWrites.meetings, meeting)
 	met, ranges := meeting.Owners, r.env.Catalog.Ranges
 	if !slices.EqualFunc(met, own, func(a, b uint64) bool { return ranges.Shard(a) == ranges.Shard(b) }) {
 		if u.Bound != "" {
@@ -63,12 +67,32 @@ func (w *keyWrites) misplacement(u *physical.Upsert, m globalkey.Meeting) error 
 	return txn.Restart("a concurrent transaction has removed the row in conflict")
 }
 
-// explainMisplaced replaces a shard's error for such a row.
-func (w *keyWrites) explainMisplaced(err error) error {
-	if e, ok := errors.AsType[*sqlerr.Error](err); ok && w != nil && w.misplaced != nil && e.Code == "P0004" && e.SchemaName == "sluice" {
+// explainUpsert replaces a shard's error for such a row, and a duplicate that is one only because the row in conflict has left.
+func (r *Run) explainUpsert(err error) error {
+	e, ok := errors.AsType[*sqlerr.Error](err)
+	switch w := r.keyWrites; {
+	case !ok || w == nil:
+	case w.misplaced != nil && e.Code == "P0004" && e.SchemaName == "sluice":
 		return w.misplaced
+	case (e.Code == "23505" || e.Code == "23P01") && slices.ContainsFunc(w.meetings, r.mayBeOutdated):
+		return txn.Restart("a concurrent transaction has moved the row in conflict")
 	}
 	return err
+}
+
+// maxSecondLook bounds the wait of mayBeOutdated, which may be behind DDL that waits for the upsert's own transaction.
+const maxSecondLook = 5 * time.Second
+
+// mayBeOutdated looks in a transaction of its own, since the upsert's has failed.
+func (r *Run) mayBeOutdated(m globalkey.Meeting) bool {
+	outdated, err := m.Outdated(r.env.Catalog, func(parts []txn.Statement) ([][]byte, error) {
+		ctx, cancel := context.WithTimeout(r.env.Context, maxSecondLook)
+		defer cancel()
+		look := survey.Begin(ctx, r.env.nesting.Manager(), r.env.Catalog.Shards)
+		defer look.Close()
+		return (&Env{txn: onShards{look.Txn}}).exchange(txn.Batch{Statements: parts})
+	})
+	return outdated || err != nil
 }
 
 // slice returns the rows of n columns.

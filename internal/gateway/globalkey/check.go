@@ -56,7 +56,7 @@ type Checker struct {
 	// sources are the shards whose notes are being checked.
 	sources []int
 	// met has the values for which ON CONFLICT was sent to a row, and raced says that one was stored all the same.
-	met   map[Value]uint64
+	met   map[Value]Entry
 	raced bool
 }
 

@@ -234,15 +234,15 @@ func (c *Checker) locate(s search, among []int) (shares, error) {
 	if err != nil {
 		return nil, withoutContext(err)
 	}
-	owners, to := map[Value]uint64{}, shares{}
+	entries, to := map[Value]Entry{}, shares{}
 	for _, messages := range answers {
-		if err := readOwners(messages, k, owners); err != nil {
+		if err := readEntries(messages, k, entries); err != nil {
 			return nil, err
 		}
 	}
-	for v, owner := range owners {
+	for v, entry := range entries {
 		for _, at := range wanted[v] {
-			to.add(c.Catalog.Ranges.Shard(owner), at, anyKey)
+			to.add(c.Catalog.Ranges.Shard(entry.Owner), at, anyKey)
 		}
 	}
 	return to, nil

@@ -62,7 +62,7 @@ func (c *Checker) claimAgain(notes []note) error {
 	}
 	stored, err := c.insertMissing(distinct, true)
 	for _, n := range distinct {
-		if owner, exists := stored[n.Value]; exists && formatOwner(owner) != n.owner {
+		if entry, exists := stored[n.Value]; exists && formatOwner(entry.Owner) != n.owner {
 			return c.violation(n, "")
 		}
 	}

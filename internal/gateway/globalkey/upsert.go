@@ -1,6 +1,8 @@
 package globalkey
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -36,6 +38,13 @@ type Meeting struct {
 	Stored, Chained bool
 	// Repeated says that two of them have the same value.
 	Repeated bool
+	// others has the entries met that other transactions can change.
+	others []sighting
+}
+
+type sighting struct {
+	Value
+	Entry
 }
 
 // Meet reserves the values that no row has, and finds the owners of the others. Rekeys says that the statement may give stored rows other values.
@@ -53,7 +62,7 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 	if err != nil {
 		return m, err
 	}
-	added := map[Value]uint64{}
+	added := map[Value]Entry{}
 	for _, row := range rows {
 		owner, exists := firstOwner(stored, row.Values)
 		if !exists {
@@ -63,10 +72,15 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 		if !exists {
 			owner = row.Owner
 			for _, v := range row.Values {
-				added[v] = owner
+				added[v] = Entry{Owner: owner}
 			}
 		}
 		m.Owners = append(m.Owners, owner)
+	}
+	for v, entry := range stored {
+		if entry.version != "" {
+			m.others = append(m.others, sighting{v, entry})
+		}
 	}
 	if m.Stored = len(stored) > 0; !rekeys || len(rows) == 1 {
 		c.met, c.raced = stored, false
@@ -74,18 +88,43 @@ func (c *Checker) Meet(rows []Proposed, rekeys bool) (m Meeting, err error) {
 	return m, nil
 }
 
-func firstOwner(owners map[Value]uint64, values []Value) (uint64, bool) {
+// Outdated reports whether another transaction has changed an entry since the Meeting, and so may have taken the row in
+// conflict away. A duplicate that the upsert has met then proves nothing. Read runs parts on the latest commits.
+func (m Meeting) Outdated(cat *catalog.Catalog, read func([]txn.Statement) ([][]byte, error)) (bool, error) {
+	digests := map[place][]Digest{}
+	for _, s := range m.others {
+		at := place{shard: cat.Ranges.Shard(s.Digest.hash()), key: s.Key}
+		digests[at] = append(digests[at], s.Digest)
+	}
+	places := slices.Collect(maps.Keys(digests))
+	if places == nil {
+		return false, nil
+	}
+	parts := make([]txn.Statement, len(places))
+	for i, at := range places {
+		parts[i] = Find(cat, at.key, digests[at]...)
+		parts[i].Joined = i > 0
+	}
+	answers, err := read(parts)
+	now := map[Value]Entry{}
+	for i := 0; i < len(answers) && err == nil; i++ {
+		err = readEntries(answers[i], places[i].key, now)
+	}
+	return slices.ContainsFunc(m.others, func(s sighting) bool { return now[s.Value] != s.Entry }), err
+}
+
+func firstOwner(entries map[Value]Entry, values []Value) (uint64, bool) {
 	for _, v := range values {
-		if owner, ok := owners[v]; ok {
-			return owner, true
+		if entry, ok := entries[v]; ok {
+			return entry.Owner, true
 		}
 	}
 	return 0, false
 }
 
-// insertMissing makes the entries that do not exist, and returns the owners of the others. Unless they are kept, it only reserves them.
-func (c *Checker) insertMissing(notes []note, kept bool) (map[Value]uint64, error) {
-	stored := map[Value]uint64{}
+// insertMissing makes the entries that do not exist, and returns the others. Unless they are kept, it only reserves them.
+func (c *Checker) insertMissing(notes []note, kept bool) (map[Value]Entry, error) {
+	stored := map[Value]Entry{}
 	for _, batch := range c.batches(notes) {
 		parts := make([]txn.Statement, len(batch))
 		for i, ch := range batch {
@@ -98,7 +137,7 @@ func (c *Checker) insertMissing(notes []note, kept bool) (map[Value]uint64, erro
 			return nil, withoutContext(err)
 		}
 		for i, messages := range answers {
-			if err := readOwners(messages, batch[i].key, stored); err != nil {
+			if err := readEntries(messages, batch[i].key, stored); err != nil {
 				return nil, err
 			}
 		}
@@ -106,16 +145,18 @@ func (c *Checker) insertMissing(notes []note, kept bool) (map[Value]uint64, erro
 	return stored, nil
 }
 
-// readOwners reads rows that start with a digest and its owner.
-func readOwners(messages []byte, k catalog.TableKey, into map[Value]uint64) error {
+// readEntries reads rows of a digest, its owner and its version.
+func readEntries(messages []byte, k catalog.TableKey, into map[Value]Entry) error {
 	rows, err := pgwire.Rows(messages)
 	for _, row := range rows {
-		if len(row) < 2 {
+		if len(row) != 3 {
 			return errMalformed
 		}
-		if into[Value{k, Digest(row[0])}], err = parseOwner(row[1]); err != nil {
-			break
+		owner, err := parseOwner(row[1])
+		if err != nil {
+			return err
 		}
+		into[Value{k, Digest(row[0])}] = Entry{true, owner, string(row[2])}
 	}
 	return err
 }

@@ -282,3 +282,6 @@ func (t *Txn) Close() {
 	t.manager.board.remove(t.notice)
 	t.notice = new(notice) // late events must not write on another session's
 }
+
+// Manager returns the one that made t.
+func (t *Txn) Manager() *Manager { return t.manager }
