@@ -103,22 +103,16 @@ func (r *Relation) keyColumns() (names []string) {
 }
 
 // CascadesOnCopies reports whether a statement writes a reference table whose trigger calls, and its children by a key's action.
-// FiresFirst says that all those triggers come before the actions, by their names.
-func (c *Catalog) CascadesOnCopies(reached []uint32, writes shardwire.Tables) (cascades, firesFirst bool) {
-	firesFirst = true
-	for _, oid := range reached {
+func (c *Catalog) CascadesOnCopies(reached []uint32, writes shardwire.Tables) bool {
+	calls := func(t Trigger) bool {
+		f := c.functionByOID[t.Function]
+		return f != nil && f.Calls && t.On&(Update|Delete) != 0
+	}
+	return slices.ContainsFunc(reached, func(oid uint32) bool {
 		r := c.relationByOID[oid]
 		isChild := func(other *Relation) bool {
 			return other.cascadesOnShard(r, Update|Delete) && writes.Meets(c.Roots(other.OID))
 		}
-		if r == nil || r.Kind != Reference || !writes.Meets(c.Roots(oid)) || !slices.ContainsFunc(c.relations, isChild) {
-			continue
-		}
-		for _, t := range r.Triggers {
-			if f := c.functionByOID[t.Function]; f != nil && f.Calls && t.On&(Update|Delete) != 0 {
-				cascades, firesFirst = true, firesFirst && t.Row && t.Name < "RI_"
-			}
-		}
-	}
-	return cascades, firesFirst
+		return r != nil && r.Kind == Reference && slices.ContainsFunc(r.Triggers, calls) && writes.Meets(c.Roots(oid)) && slices.ContainsFunc(c.relations, isChild)
+	})
 }

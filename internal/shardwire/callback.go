@@ -74,6 +74,8 @@ const (
 	CueStart  Cue = "START"
 	CueBefore Cue = "BEFORE"
 	CueAfter  Cue = "AFTER"
+	// CueCopy is at the start of a reference table's trigger that calls.
+	CueCopy Cue = "COPY"
 	// For CueDeferred a Reply's Passes is the last Batch whose triggers may fire.
 	CueDeferred Cue = "DEFERRED"
 )

@@ -22,6 +22,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   9     the value that max_parallel_workers_per_gather had before it
 --   10    how many of the rows that it is to insert it has come to, if it needs cues; or the batch of its last deferred trigger
 --   11    how many rows have queued their AFTER triggers, likewise
+--   12    1 once it is to meet the other copies of a reference table at each trigger that calls
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
@@ -29,7 +30,7 @@ CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RE
 
 CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
   RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer,
-    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0]);
+    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0, 0]);
 
 -- No call can be made in a parallel query, and a function that has been given calls keeps its user's PARALLEL SAFE.
 CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -407,10 +408,21 @@ BEGIN
   RETURN pg_sluice.set_state(state) IS NULL;
 END $$;
 
--- Whether a table is a reference table, and this is not its first copy. AFTER triggers that call do nothing there.
-CREATE FUNCTION sluice.is_further_copy(target oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pg_sluice.is_reference(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN sluice.own_shard() <> 0 AND EXISTS (SELECT FROM pg_seclabel WHERE (objoid, classoid, provider, label) = (target, 'pg_class'::regclass, 'sluice', 'reference'));
+  RETURN EXISTS (SELECT FROM pg_seclabel WHERE (objoid, classoid, provider, label) = (target, 'pg_class'::regclass, 'sluice', 'reference'));
+END $$;
+
+-- Whether a table is a reference table, and this is not its first copy. AFTER triggers that call do nothing there.
+-- If the write cascades, the copies wait here while the first runs the trigger. So that finds each shard as PostgreSQL's would be.
+CREATE FUNCTION sluice.is_further_copy(target oid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state CONSTANT bigint[] := pg_sluice.state();
+BEGIN
+  IF state[12] = 1 AND sluice.backend_trigger_depth() = state[4] + 1 AND pg_sluice.is_reference(target) THEN
+    PERFORM pg_sluice.await(state, '{"Cue": "COPY"}');
+  END IF;
+  RETURN sluice.own_shard() <> 0 AND pg_sluice.is_reference(target);
 END $$;
 
 -- Whether a user's function is running within the present statement. No other shard may have a turn then.
@@ -491,12 +503,16 @@ DECLARE
   unused text;
 BEGIN
   IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5)
-    AND (tg_when = 'AFTER' OR tg_op = 'INSERT' OR state[10] = 0) AND NOT pg_sluice.is_amid_code() THEN
+    AND (tg_when = 'AFTER' OR tg_op = 'INSERT' OR state[10] = 0) AND (state[12] = 0 OR NOT pg_sluice.is_reference(tg_relid)) AND NOT pg_sluice.is_amid_code() THEN
     state[7] := passes - 5;
     IF state[passes] = 0 THEN
       reply := pg_sluice.await(state, json_build_object('Cue', tg_when));
       state := pg_sluice.state();
       state[passes] := reply -> 'Passes';
+      IF state[passes] = -2 THEN -- see inStep in package calls
+        state[passes] := 1;
+        state[12] := 1;
+      END IF;
     END IF;
     state[passes] := greatest(-1, state[passes] - 1);
     state[10] := state[10] + (tg_when = 'BEFORE' AND tg_op = 'INSERT')::integer;

@@ -21,39 +21,34 @@ type Order struct {
 	// watched says that after is made as the rows are written. Written counts them.
 	watched bool
 	written int
-	// round, if set, has the parts in the order in which they go through each row. Turn counts their turns, and idle those since a call.
-	round      []int
-	turn, idle int
+	// copies, if set, counts the turns that each part has had as a copy: one to get in step, and one for each trigger. Caller is the part whose triggers call.
+	copies []int
+	caller int
 }
 
-// maxIdleRows is for how many rows without a call the copies stay in step.
-const maxIdleRows = 128
+// inStep is a Reply's Passes for a part that is to wait at each CueCopy, and at no other cue of a reference table.
+const inStep = -2
 
-// KeepInStep has the copies of a reference table go through its rows together, since each cascades to its own shard's children.
-// The part whose triggers call comes last for each row, unless they fire before the cascades.
-func (o *Order) KeepInStep(caller int, firesFirst bool) {
-	for i := range o.passed {
-		o.round = append(o.round, (caller+1+i)%len(o.passed))
-	}
-	if firesFirst {
-		slices.Reverse(o.round)
-	}
-}
+// KeepInStep has the copies of a reference table meet at each of its triggers that calls, since each cascades to its own shard's children.
+func (o *Order) KeepInStep(caller int) { o.copies, o.caller = make([]int, len(o.passed)), caller }
 
-// nextInStep returns -1 if no copy waits for its next row.
-func (o *Order) nextInStep(stops []*shardwire.Callback) (part int, passes int64) {
-	passes = 1
-	if o.idle >= maxIdleRows*len(o.round) {
-		o.turn, passes = 0, AllRows
-	}
-	for range o.round {
-		part = o.round[o.turn%len(o.round)]
-		o.turn, o.idle = o.turn+1, o.idle+1
-		if !stops[part].Ended && stops[part].Cue == shardwire.CueAfter {
-			return part, passes
+// laggingCopy returns a part that is not yet in step, or that waits at a trigger which the caller has left. It returns -1 for none.
+func (o *Order) laggingCopy(stops []*shardwire.Callback) int {
+	for i, turns := range o.copies {
+		if stop := stops[i]; !stop.Ended && (stop.Cue == shardwire.CueAfter && turns == 0 || stop.Cue == shardwire.CueCopy && turns < o.copies[o.caller]) {
+			return i
 		}
 	}
-	return -1, 0
+	return -1
+}
+
+// waitingCopy returns the caller if that waits at such a trigger, or else another that does, or -1.
+func (o *Order) waitingCopy(stops []*shardwire.Callback) int {
+	waits := func(c *shardwire.Callback) bool { return !c.Ended && c.Cue == shardwire.CueCopy }
+	if waits(stops[o.caller]) {
+		return o.caller
+	}
+	return slices.IndexFunc(stops, waits)
 }
 
 // NewOrder takes the shard of each part and, if they have an order, of each row.
@@ -79,7 +74,6 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	}
 	calling := func(c *shardwire.Callback) bool { return !c.Ended && c.Cue == "" }
 	if calling(stops[last]) {
-		o.idle = 0
 		return last, 0
 	}
 	if part = slices.IndexFunc(stops, calling); part >= 0 {
@@ -91,12 +85,17 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part, passes = earliestRow(stops, shardwire.CueBefore, o.before, func(i int) int { return stops[i].Row }); part >= 0 {
 		return part, passes
 	}
-	if part, passes = o.nextInStep(stops); part >= 0 {
-		return part, passes
+	if part = o.laggingCopy(stops); part >= 0 {
+		o.copies[part]++
+		return part, inStep
 	}
 	if part, passes = earliestRow(stops, shardwire.CueAfter, o.after, func(i int) int { return o.passed[i] }); part >= 0 {
 		o.passed[part] += max(0, int(passes))
 		return part, passes
+	}
+	if part = o.waitingCopy(stops); part >= 0 {
+		o.copies[part]++
+		return part, inStep
 	}
 	return earliestDeferred(stops)
 }

@@ -110,10 +110,8 @@ func (c *calling) runParts() error {
 	}
 	c.marks = slices.Repeat([]calls.Marks{{Txn: c.run.env.txn, Depth: c.run.env.depth}}, len(shards))
 	order := calls.NewOrder(shards, c.run.rowOrder(), c.run.watchesRows())
-	if q := c.run.query(); q != nil && len(shards) > 1 && c.run.rowOrder() == nil {
-		if cascades, firesFirst := c.run.env.Catalog.CascadesOnCopies(q.Reached, c.parts[0].Access.Writes); cascades {
-			order.KeepInStep(slices.Index(shards, 0), firesFirst)
-		}
+	if q := c.run.query(); q != nil && len(shards) > 1 && c.run.rowOrder() == nil && c.run.env.Catalog.CascadesOnCopies(q.Reached, c.parts[0].Access.Writes) {
+		order.KeepInStep(max(0, slices.Index(shards, 0)))
 	}
 	for i, passes := order.Next(c.stops, 0); i >= 0; i, passes = order.Next(c.stops, i) {
 		if err := c.advance(i, passes); err != nil {

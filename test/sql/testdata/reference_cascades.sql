@@ -21,7 +21,7 @@ CREATE OR REPLACE TRIGGER follow AFTER DELETE ON venues EXECUTE FUNCTION tally()
 CREATE TRIGGER child AFTER DELETE ON events FOR EACH ROW EXECUTE FUNCTION tally()
 DELETE FROM venues WHERE id IN (5, 6)
 DROP TRIGGER child ON events
--- So it does after more rows than the shards take turns for.
+-- So it does after many rows.
 INSERT INTO venues SELECT generate_series(100, 300)
 INSERT INTO events SELECT g, 300 FROM generate_series(200, 210) g
 DELETE FROM venues WHERE id >= 100
@@ -30,3 +30,21 @@ DROP TRIGGER follow ON venues
 CREATE TRIGGER "Early" AFTER DELETE ON venues FOR EACH ROW EXECUTE FUNCTION tally()
 DELETE FROM venues WHERE id IN (7, 8)
 TABLE stats
+-- The cascades of those children come after all the table's triggers, wherever their names put them, and however rarely they call.
+CREATE TABLE tickets (event int REFERENCES events ON DELETE CASCADE, venue int)
+CREATE TABLE refunds (n serial, what text, venue int, events bigint, tickets bigint)
+sluice: SELECT create_distributed_table('tickets', 'event')
+INSERT INTO venues SELECT generate_series(401, 600)
+INSERT INTO events SELECT g, 401 + g % 200 FROM generate_series(1000, 2999) g
+INSERT INTO tickets SELECT id, venue FROM events
+CREATE FUNCTION refund() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF old.id < 405 OR old.id > 598 THEN
+    INSERT INTO refunds (what, venue, events, tickets) SELECT tg_name, old.id, (SELECT count(*) FROM events), count(*) FROM tickets;
+  END IF; RETURN NULL; END $$
+DROP TRIGGER "Early" ON venues
+CREATE TRIGGER late AFTER DELETE ON venues FOR EACH ROW EXECUTE FUNCTION refund()
+DELETE FROM venues WHERE id = 401
+CREATE TRIGGER "Early" AFTER DELETE ON venues FOR EACH ROW EXECUTE FUNCTION refund()
+DO $$ BEGIN DELETE FROM venues WHERE id IN (402, 403); END $$
+DELETE FROM venues WHERE id > 403
+TABLE refunds
