@@ -61,7 +61,7 @@ func (c *Catalog) AreLinked(a, b *Relation) bool {
 }
 
 // mustCheckEarly is false too if an action across shards may be the one to remove those children in time.
-func (c *Catalog) mustCheckEarly(x *Crossing) bool {
+func (c *Catalog) mustCheckEarly(x *Crossing, all []*Crossing) bool {
 	child, parent := x.From.Table, x.To.Table
 	acts := func(k ForeignKey) bool { return k.Acts(Delete) }
 	if x.OnDelete != "r" && (x.OnDelete != "a" || x.Deferrable) ||
@@ -70,7 +70,7 @@ func (c *Catalog) mustCheckEarly(x *Crossing) bool {
 		return false
 	}
 	isRoot := !slices.ContainsFunc(parent.ForeignKeys, acts)
-	for _, y := range c.crossings {
+	for _, y := range all {
 		if y.Acts(Delete) && (y.To.Table == parent && y.From.Table == child || !isRoot && slices.Contains(c.ActedOnFrom(y.From.Table), child)) {
 			return false
 		}

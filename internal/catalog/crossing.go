@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -28,6 +27,11 @@ type Crossing struct {
 	// Overtaking covers the children that Early does not. Overtaken says that the key has one, or its partitions' keys do.
 	Overtaking *Overtaking
 	Overtaken  bool
+	// Inner says that shards check the key themselves. Only the children of its Overtaking concern the gateway.
+	Inner bool
+	// Guards and Links are of other tables, whose triggers are made with this key's. Guards has the Inner keys that its action may reach late.
+	Guards []*Crossing
+	Links  []Link
 }
 
 // IsWatched reports whether shards have the right triggers. A partition that has partitions needs none.
@@ -67,7 +71,7 @@ func sideOf(r *Relation, names []string) KeySide {
 	return side
 }
 
-// Crossings returns them all by ID. The caller must not change the map.
+// Crossings returns them all by ID, the Inner ones too. The caller must not change the map.
 func (c *Catalog) Crossings() map[string]*Crossing { return c.crossings }
 
 // CrossingOf returns the one for a table's foreign key, or nil.
@@ -117,10 +121,10 @@ func crossingMisfit(child, parent *Relation, k ForeignKey) string {
 }
 
 func (c *Catalog) deriveCrossings() {
-	c.crossings = map[string]*Crossing{}
 	for _, child := range c.relations {
-		child.refers, child.referred = nil, nil
+		child.refers, child.referred, child.traced = nil, nil, false
 	}
+	var all []*Crossing
 	depths := map[*Relation]int{}
 	for _, child := range c.relations {
 		for _, k := range child.ForeignKeys {
@@ -128,32 +132,28 @@ func (c *Catalog) deriveCrossings() {
 			if parent == nil || !Crosses(child, parent, k) {
 				continue
 			}
-			x := &Crossing{ForeignKey: k, From: sideOf(child, k.Columns), To: sideOf(parent, k.ParentColumns), Depth: c.depth(child, depths)}
-			defining := fmt.Appendf(nil, "%d %q %q %q %v", child.OID, k.Name, k.Columns, k.ParentColumns, []any{k.OnDelete, k.OnUpdate, k.Deferrable, k.Deferred, k.Inherited})
-			for _, column := range slices.Concat(x.From.Columns, x.To.Columns) {
-				defining = fmt.Appendf(defining, " %d", column.Base.OID)
-			}
-			x.ID = fmt.Sprintf("%.12x", sha256.Sum256(defining))
-			c.crossings[x.ID], child.refers, parent.referred = x, append(child.refers, x), append(parent.referred, x)
+			x := newCrossing(child, parent, k)
+			x.Depth = c.depth(child, depths)
+			all, child.refers, parent.referred = append(all, x), append(child.refers, x), append(parent.referred, x)
 		}
 	}
-	for _, x := range slices.Collect(maps.Values(c.crossings)) {
-		if x.Early, x.Overtaking = c.mustCheckEarly(x), c.overtakingOf(x); x.Early || x.Overtaking != nil {
-			defining := []byte(x.ID)
-			if o := x.Overtaking; o != nil {
-				table, k := c.Declared(x.From.Table, x.ForeignKey)
-				cmp.Or(table.CrossingOf(k.Name), x).Overtaken = true
-				defining = fmt.Appendf(defining, " %t %q", x.Early, o.Cascades)
-				for _, column := range o.Row.Columns {
-					defining = fmt.Appendf(defining, " %q %d", column.Name, column.Base.OID)
-				}
-			}
-			delete(c.crossings, x.ID)
-			x.ID = fmt.Sprintf("%.12x", sha256.Sum256(defining))
-			c.crossings[x.ID] = x
-		}
+	c.crossings = map[string]*Crossing{}
+	for _, x := range c.deriveOvertaking(all) {
+		c.crossings[x.ID] = x
 	}
 }
+
+func newCrossing(child, parent *Relation, k ForeignKey) *Crossing {
+	x := &Crossing{ForeignKey: k, From: sideOf(child, k.Columns), To: sideOf(parent, k.ParentColumns)}
+	defining := fmt.Appendf(nil, "%d %q %q %q %v", child.OID, k.Name, k.Columns, k.ParentColumns, []any{k.OnDelete, k.OnUpdate, k.Deferrable, k.Deferred, k.Inherited})
+	for _, column := range slices.Concat(x.From.Columns, x.To.Columns) {
+		defining = fmt.Appendf(defining, " %d", column.Base.OID)
+	}
+	x.ID = crossingID(defining)
+	return x
+}
+
+func crossingID(defining []byte) string { return fmt.Sprintf("%.12x", sha256.Sum256(defining)) }
 
 // depth follows only the keys that shards check themselves.
 func (c *Catalog) depth(r *Relation, known map[*Relation]int) int {

@@ -153,8 +153,7 @@ func (c *Catalog) addGlobalKeys(r *Relation) {
 func (c *Catalog) ChangesGlobalKeys(f Footprint) bool {
 	for oid, touch := range f {
 		r := c.relationByOID[oid]
-		if r != nil && (r.GlobalKeys != nil && touch&(Claims|Removes) != 0 || r.refers != nil && touch&Claims != 0 || r.referred != nil && touch&Rekeys != 0 ||
-			r.notesCascades(f)) {
+		if r != nil && (r.GlobalKeys != nil && touch&(Claims|Removes) != 0 || r.refers != nil && touch&Claims != 0 || (r.referred != nil || r.traced) && touch&Rekeys != 0) {
 			return true
 		}
 	}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -12,8 +14,90 @@ type Overtaking struct {
 	Row KeySide
 }
 
-// overtakingOf returns nil if no deletion can set off both the check and, after it, such a cascade.
-func (c *Catalog) overtakingOf(x *Crossing) *Overtaking {
+// Link is a key within shards by which an action across shards can go on to delete such a child, or to clear its reference.
+// Shards note its deleted parents, since only they tell whether that action would have.
+type Link struct {
+	ForeignKey
+	// Row is of the parent or one of its partitions. It begins with the columns referred to, and has those of the keys that cascade to it.
+	Row KeySide
+}
+
+// deriveOvertaking completes the keys across shards, and returns them with the Inner ones.
+func (c *Catalog) deriveOvertaking(crossings []*Crossing) (all []*Crossing) {
+	slices.SortFunc(crossings, func(a, b *Crossing) int { return cmp.Compare(a.OID, b.OID) })
+	for _, x := range crossings {
+		x.Early, x.Overtaking = c.mustCheckEarly(x, crossings), c.overtakingOf(x, x)
+	}
+	all = append(all, crossings...)
+	for _, x := range crossings {
+		if x.OnDelete == "c" && !x.Inherited {
+			x.Guards = c.guardsBelow(x, all)
+			all = append(all, x.Guards...)
+		}
+	}
+	linked := map[uint32]bool{}
+	for _, x := range all {
+		if x.Overtaking != nil {
+			table, k := c.Declared(x.From.Table, x.ForeignKey)
+			cmp.Or(table.CrossingOf(k.Name), x).Overtaken = true
+			x.Links = c.linksAbove(x.From.Table, func(k ForeignKey) bool { return k.Clears(x) }, linked)
+		}
+	}
+	for _, x := range slices.Backward(all) {
+		x.extendID()
+	}
+	return all
+}
+
+// extendID adds what the triggers for deleted rows depend on.
+func (x *Crossing) extendID() {
+	var defining []byte
+	add := func(row KeySide) {
+		for _, column := range row.Columns {
+			defining = fmt.Appendf(defining, " %q %d", column.Name, column.Base.OID)
+		}
+	}
+	if x.Early {
+		defining = append(defining, " early"...)
+	}
+	if o := x.Overtaking; o != nil {
+		defining = fmt.Appendf(defining, " %q", o.Cascades)
+		add(o.Row)
+	}
+	for _, l := range x.Links {
+		defining = fmt.Appendf(defining, " %d", l.Row.Table.OID)
+		add(l.Row)
+	}
+	for _, guard := range x.Guards {
+		defining = fmt.Appendf(defining, " %s", guard.ID)
+	}
+	if defining != nil {
+		x.ID = crossingID(append([]byte(x.ID), defining...))
+	}
+}
+
+// guardsBelow returns the keys within shards, but for known ones, that the action of x may have checked after a cascade has taken their children.
+func (c *Catalog) guardsBelow(x *Crossing, known []*Crossing) (guards []*Crossing) {
+	reached := c.below(x.From.Table, func(_ *Relation, k ForeignKey) bool { return k.OnDelete == "c" })
+	for _, child := range c.relations {
+		for _, k := range child.ForeignKeys {
+			parent := c.relationByOID[k.Parent]
+			if k.OnDelete != "r" && (k.OnDelete != "a" || k.Deferrable) || k.Inherited || !slices.Contains(reached, parent) ||
+				crossingMisfit(child, parent, k) != "" || slices.ContainsFunc(known, func(y *Crossing) bool { return y.OID == k.OID }) {
+				continue
+			}
+			guard := newCrossing(child, parent, k)
+			if guard.Inner, guard.Overtaking = true, c.overtakingOf(guard, x); guard.Overtaking != nil {
+				guards, parent.traced = append(guards, guard), true
+			}
+		}
+	}
+	slices.SortFunc(guards, func(a, b *Crossing) int { return cmp.Compare(a.OID, b.OID) })
+	return guards
+}
+
+// overtakingOf returns nil if no deletion that comes to the check of x through a key across shards can set off such a cascade by another way.
+func (c *Catalog) overtakingOf(x, through *Crossing) *Overtaking {
 	child := x.From.Table
 	if x.Acts(Delete) || child.Partitioned {
 		return nil
@@ -21,11 +105,12 @@ func (c *Catalog) overtakingOf(x *Crossing) *Overtaking {
 	var o Overtaking
 	names := slices.Clone(x.Columns)
 	for _, k := range child.ForeignKeys {
-		switch {
-		case child.CrossingOf(k.Name) != nil && k.Acts(Delete):
-			names = append(names, k.Columns...)
-		case k.OnDelete == "c" && c.mayFollow(k, x):
+		if k.OnDelete == "c" && child.CrossingOf(k.Name) == nil && c.mayFollow(k, through) {
 			o.Cascades, names = append(o.Cascades, k.Columns), append(names, x.SameParent(k)...)
+			c.trace(c.relationByOID[k.Parent])
+		}
+		if k.Clears(x) && (child.CrossingOf(k.Name) != nil || c.cascadesFromAfar(k.Parent)) {
+			names = append(names, k.Columns...)
 		}
 	}
 	if o.Cascades == nil {
@@ -35,17 +120,72 @@ func (c *Catalog) overtakingOf(x *Crossing) *Overtaking {
 	return &o
 }
 
-// mayFollow reports whether one deletion may reach the parent of x, and then that of k.
-func (c *Catalog) mayFollow(k ForeignKey, x *Crossing) bool {
-	if k.Parent == x.Parent {
-		return true
+// Clears reports whether a child has no parent under x once k has acted on a deletion.
+func (k ForeignKey) Clears(x *Crossing) bool {
+	sets := func(name string) bool {
+		return slices.Contains(k.Columns, name) && (k.Sets == nil || slices.Contains(k.Sets, name))
 	}
-	sources := append(c.cascadingTo(x.Parent), x.Parent)
-	return slices.ContainsFunc(c.cascadingTo(k.Parent), func(oid uint32) bool { return slices.Contains(sources, oid) })
+	return k.OnDelete == "c" || k.Acts(Delete) && slices.ContainsFunc(x.Columns, sets)
 }
 
-// cascadingTo returns the tables whose deletions may cascade to one.
-func (c *Catalog) cascadingTo(table uint32) []uint32 {
+// linksAbove returns the Links among those keys of a table that pass a test, and the further ones that lead there. It skips those that are linked.
+func (c *Catalog) linksAbove(r *Relation, test func(ForeignKey) bool, linked map[uint32]bool) (links []Link) {
+	cascades := func(k ForeignKey) bool { return k.OnDelete == "c" }
+	for _, k := range r.ForeignKeys {
+		if !test(k) || r.CrossingOf(k.Name) != nil || !c.cascadesFromAfar(k.Parent) {
+			continue
+		}
+		if _, k = c.Declared(r, k); linked[k.OID] || k.Inherited {
+			continue
+		}
+		linked[k.OID] = true
+		for _, parent := range c.leaves(c.relationByOID[k.Parent]) {
+			names := slices.Clone(k.ParentColumns)
+			for _, above := range parent.ForeignKeys {
+				if cascades(above) {
+					names = append(names, above.Columns...)
+				}
+			}
+			parent.traced = true
+			links = append(append(links, Link{k, sideOf(parent, names)}), c.linksAbove(parent, cascades, linked)...)
+		}
+	}
+	return links
+}
+
+func (c *Catalog) trace(r *Relation) {
+	for _, table := range append(c.leaves(r), r) {
+		table.traced = true
+	}
+}
+
+// leaves returns a table, or the partitions that have its rows.
+func (c *Catalog) leaves(r *Relation) (tables []*Relation) {
+	if !r.Partitioned {
+		return []*Relation{r}
+	}
+	for _, oid := range slices.Sorted(slices.Values(r.heirs)) {
+		tables = append(tables, c.leaves(c.relationByOID[oid])...)
+	}
+	return tables
+}
+
+// cascadesFromAfar reports whether an action across shards may lead to deletions from a table.
+func (c *Catalog) cascadesFromAfar(table uint32) bool {
+	return slices.ContainsFunc(append(c.cascadingTo(table, nil), table), func(oid uint32) bool {
+		r := c.relationByOID[oid]
+		return r != nil && slices.ContainsFunc(r.refers, func(x *Crossing) bool { return x.OnDelete == "c" })
+	})
+}
+
+// mayFollow reports whether one deletion may reach the parent of x, and then that of k by other keys.
+func (c *Catalog) mayFollow(k ForeignKey, x *Crossing) bool {
+	sources := append(c.cascadingTo(x.Parent, nil), x.Parent)
+	return k.Parent == x.Parent && !x.Acts(Delete) || slices.ContainsFunc(c.cascadingTo(k.Parent, x), func(oid uint32) bool { return slices.Contains(sources, oid) })
+}
+
+// cascadingTo returns the tables whose deletions may cascade to one, without a given key.
+func (c *Catalog) cascadingTo(table uint32, without *Crossing) []uint32 {
 	tables := []uint32{table}
 	for i := 0; i < len(tables); i++ {
 		r := c.relationByOID[tables[i]]
@@ -53,7 +193,7 @@ func (c *Catalog) cascadingTo(table uint32) []uint32 {
 			continue
 		}
 		for _, k := range r.ForeignKeys {
-			if k.OnDelete == "c" && !slices.Contains(tables[1:], k.Parent) {
+			if k.OnDelete == "c" && (without == nil || k.OID != without.OID) && !slices.Contains(tables[1:], k.Parent) {
 				tables = append(tables, k.Parent)
 			}
 		}
@@ -84,12 +224,4 @@ func (c *Catalog) Declared(r *Relation, k ForeignKey) (*Relation, ForeignKey) {
 		}
 	}
 	return r, k
-}
-
-// notesCascades reports whether code with this footprint may leave the notes of an Overtaking for rows of r.
-func (r *Relation) notesCascades(f Footprint) bool {
-	return f[r.OID]&Writes != 0 && slices.ContainsFunc(r.refers, func(x *Crossing) bool { return x.Overtaking != nil }) &&
-		slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool {
-			return k.OnDelete == "c" && (k.Inherited && f[r.OID]&Rekeys != 0 || f[k.Parent]&Rekeys != 0)
-		})
 }

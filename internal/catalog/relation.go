@@ -107,6 +107,8 @@ type Relation struct {
 	obstacles []Obstacle
 	// refers and referred are the Crossings whose child and whose parent it is.
 	refers, referred []*Crossing
+	// traced says that deleting a row may leave the notes of an Overtaking.
+	traced bool
 	// heirs are the OIDs of its partitions, and of the tables that inherit from it.
 	heirs []uint32
 	// freshDefaults are the columns whose defaults are routine.Fresh.

@@ -244,7 +244,8 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
   UPDATE pg_trigger t SET tgconstraint = k.oid, tgdeferrable = condeferrable AND later IS NOT NULL, tginitdeferred = condeferred AND later IS NOT NULL
   FROM pg_constraint k WHERE k.oid = constraint_oid AND t.oid = made;
-  INSERT INTO pg_depend SELECT 'pg_trigger'::regclass, made, 0, 'pg_constraint'::regclass, constraint_oid, 0, 'i' WHERE constraint_oid IS NOT NULL;
+  INSERT INTO pg_depend SELECT 'pg_trigger'::regclass, made, 0, tableoid, oid, 0,
+    CASE WHEN target IN (conrelid, confrelid) THEN 'i' ELSE 'a' END FROM pg_constraint WHERE oid = constraint_oid; -- a third table can go without it
   -- This makes the backend read the table's triggers again.
   UPDATE pg_class SET relname = relname WHERE oid = target;
 END $$;

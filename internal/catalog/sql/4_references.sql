@@ -32,8 +32,8 @@ BEGIN
   SELECT * INTO STRICT k FROM pg_constraint WHERE conrelid = child AND conname = name;
   EXECUTE format('LOCK ONLY %s, ONLY %s IN SHARE ROW EXCLUSIVE MODE', child, k.confrelid::regclass);
   PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgconstraint = k.oid AND tgfoid = 'pg_sluice.watch'::regproc;
-  PERFORM pg_sluice.add_trigger(CASE WHEN "OnParent" THEN k.confrelid ELSE k.conrelid END, id, "Name", "Event", "Condition", "Later", k.oid, false)
-    FROM jsonb_to_recordset(nullif(triggers, 'null')) AS t ("OnParent" boolean, "Name" text, "Event" text, "Condition" text, "Later" text);
+  PERFORM pg_sluice.add_trigger(coalesce("Table"::regclass, CASE WHEN "OnParent" THEN k.confrelid ELSE k.conrelid END), id, "Name", "Event", "Condition", "Later", k.oid, false)
+    FROM jsonb_to_recordset(nullif(triggers, 'null')) AS t ("OnParent" boolean, "Name" text, "Event" text, "Condition" text, "Later" text, "Table" text);
   PERFORM pg_sluice.mute(k.oid, false);
   SELECT * INTO early FROM pg_trigger WHERE tgconstraint = k.oid AND tgname = format('Key_sluice_%s_early', id);
   IF FOUND THEN

@@ -292,7 +292,7 @@ func (a *agenda) actOn(t *task, notes []note) error {
 		}
 	}
 	if t.event == deleted && a.removals.size > 0 {
-		a.removals.noteAction(x, subjects)
+		a.removals.noteAction(x, subjects, t.path)
 	}
 	if shards := a.Written(); len(shards) > 0 {
 		if err := a.collect(shards, write, append(slices.Clip(t.path), x.OID)); err != nil {

@@ -80,6 +80,8 @@ const (
 	doomed
 	// A cascade within a shard has deleted a child.
 	removed
+	// A parent of a catalog.Link has been deleted.
+	unlinked
 )
 
 type note struct {
@@ -185,7 +187,7 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 
 // earliest returns the first event that any of the sources may yet give.
 func earliest(sources []source) event {
-	first := removed
+	first := unlinked
 	for _, s := range sources {
 		first = min(first, s.next)
 	}

@@ -39,14 +39,20 @@ type moment struct {
 // beside reports whether the turns of two moments can be compared.
 func (m moment) beside(other moment) bool { return m.origin == other.origin && m.shard == other.shard }
 
+// deletedRow is the values that a row had in some columns.
+type deletedRow struct {
+	catalog.KeySide
+	row subject
+}
+
 // removal is a child that such a cascade has deleted.
 type removal struct {
 	moment
+	deletedRow
 	// crossing is the key of the row's own table, which may be a partition.
 	crossing *catalog.Crossing
 	// cascade has the columns by which it was found.
 	cascade []string
-	row     subject
 }
 
 // removals brings them together with their parents, in whichever order they are noted. Its maps go by identify.
@@ -55,17 +61,19 @@ type removals struct {
 	parents map[uint64]moment
 	// waiting has the children whose parents an action may yet delete.
 	waiting map[uint64][]*removal
-	// acted has the parents whose deletions' actions have run.
-	acted map[uint64]bool
-	size  int
-	// missesParents and missesChildren say that some were not kept, for lack of room.
-	missesParents, missesChildren bool
+	// acted has the paths of the parents whose deletions' actions have run, and linked the deleted parents of each catalog.Link.
+	acted            map[uint64][]uint32
+	linked           map[uint64]deletedRow
+	size, linkedSize int
+	// These say that some were not kept, for lack of room.
+	missesParents, missesChildren, missesLinked bool
 }
 
 // begin returns the origin of the next write.
 func (g *removals) begin(write catalog.Change, path []uint32) *origin {
 	if g.origins == nil {
-		g.parents, g.waiting, g.acted = map[uint64]moment{}, map[uint64][]*removal{}, map[uint64]bool{}
+		g.parents, g.waiting, g.acted = map[uint64]moment{}, map[uint64][]*removal{}, map[uint64][]uint32{}
+		g.linked = map[uint64]deletedRow{}
 	}
 	o := &origin{write: write, path: path, cascades: map[uint32][]uint32{}}
 	g.origins = append(g.origins, o)
@@ -75,9 +83,9 @@ func (g *removals) begin(write catalog.Change, path []uint32) *origin {
 // parentSize is the bytes that are kept for a parent.
 const parentSize = 40
 
-// identify gives equal values of a key the same number, whichever side they are from.
-func identify(x *catalog.Crossing, side catalog.KeySide, s subject) uint64 {
-	text := []byte(x.ID)
+// identify gives equal values of the key with that OID the same number, whichever side they are from.
+func identify(key uint32, side catalog.KeySide, s subject) uint64 {
+	text := binary.BigEndian.AppendUint32(nil, key)
 	for i, c := range side.Columns {
 		value, base := *s[i], c.Base
 		if base.Modifier = -1; base.Caseless {
@@ -93,8 +101,8 @@ func identify(x *catalog.Crossing, side catalog.KeySide, s subject) uint64 {
 }
 
 // values returns some columns of the row. The subject is nil if one is NULL.
-func (r *removal) values(names []string) (side catalog.KeySide, s subject) {
-	all := r.crossing.Overtaking.Row.Columns
+func (r deletedRow) values(names []string) (side catalog.KeySide, s subject) {
+	all := r.Columns
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(c *catalog.Column) bool { return c.Name == name })
 		if i < 0 || r.row[i] == nil {
@@ -132,7 +140,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		if g.missesChildren {
 			return nil, errTooManyRemovals()
 		}
-		id := identify(n.crossing, n.crossing.To, n.subject)
+		id := identify(n.crossing.OID, n.crossing.To, n.subject)
 		if g.size > MaxHeld && g.waiting[id] == nil {
 			g.missesParents = true
 		} else if _, known := g.parents[id]; !known {
@@ -140,6 +148,11 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		}
 	}
 	for _, n := range notes {
+		if n.event == unlinked && (busy || o.path != nil) {
+			if err := g.keepLinked(n); err != nil {
+				return nil, err
+			}
+		}
 		if n.event != removed {
 			continue
 		}
@@ -150,7 +163,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		if err != nil {
 			return nil, err
 		}
-		id := identify(a.declared(n.crossing), n.crossing.From, r.row)
+		id := identify(a.declared(n.crossing).OID, n.crossing.From, r.row)
 		switch parent, gone := g.parents[id]; {
 		case gone:
 			a.checkInTurn(parent, r)
@@ -161,7 +174,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 			g.waiting[id], g.size = append(g.waiting[id], r), g.size+n.size()
 		}
 	}
-	return slices.DeleteFunc(notes, func(n note) bool { return n.event == removed }), nil
+	return slices.DeleteFunc(notes, func(n note) bool { return n.event >= removed || n.crossing.Inner }), nil
 }
 
 // matchWaiting follows the last of a write's notes.
@@ -196,13 +209,13 @@ func removalOf(n note, o *origin) (*removal, error) {
 	if err != nil || i < 0 || i >= len(noted.Cascades) {
 		return nil, errMalformed
 	}
-	return &removal{moment{o, n.shard, n.turn}, n.crossing, noted.Cascades[i], n.subject[1:]}, nil
+	return &removal{moment{o, n.shard, n.turn}, deletedRow{noted.Row, n.subject[1:]}, n.crossing, noted.Cascades[i]}, nil
 }
 
 // checkInTurn has the parent's check meet the child, unless the cascade comes first.
 func (a *agenda) checkInTurn(parent moment, r *removal) {
 	x, child := a.declared(r.crossing), r.crossing.From.Table
-	if r.beside(parent) && (r.turn < parent.turn || x.Early && (a.Strays == nil || !a.Strays(r.shard))) {
+	if r.beside(parent) && (r.turn < parent.turn || x.Inner || x.Early && (a.Strays == nil || !a.Strays(r.shard))) {
 		return
 	}
 	first := false
@@ -232,7 +245,7 @@ func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey)
 	order := comparePaths(checked, cascaded)
 	if side, other := r.values(r.crossing.SameParent(k)); order == 0 && other != nil {
 		order = byValue(r.row[:len(other)], other)
-		if at := a.removals.parents[identify(x, side, other)]; at.beside(parent) {
+		if at := a.removals.parents[identify(x.OID, side, other)]; at.beside(parent) {
 			order = cmp.Compare(parent.turn, at.turn)
 		}
 	}
@@ -240,41 +253,75 @@ func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey)
 	return cmp.Or(order, cmp.Compare(x.OID, k.OID))
 }
 
-// noteAction follows the action for these deleted parents.
-func (g *removals) noteAction(x *catalog.Crossing, subjects []subject) {
+// noteAction follows the action for these deleted parents, whose events have that path.
+func (g *removals) noteAction(x *catalog.Crossing, subjects []subject, path []uint32) {
 	for _, s := range subjects {
-		g.acted[identify(x, x.To, s)] = true
+		g.acted[identify(x.OID, x.To, s)] = path
 	}
 }
 
-// stillRefers reports whether the actions so far would have left a child as it was, had the cascade not deleted it.
+// keepLinked takes the note of a Link's parent.
+func (g *removals) keepLinked(n note) error {
+	i, err := strconv.Atoi(*n.subject[0])
+	if err != nil || i < 0 || i >= len(n.crossing.Links) || len(n.subject) != 1+len(n.crossing.Links[i].Row.Columns) {
+		return errMalformed
+	}
+	l := n.crossing.Links[i]
+	row := deletedRow{l.Row, n.subject[1:]}
+	switch side, s := row.values(l.ParentColumns); {
+	case s == nil:
+	case g.linkedSize > MaxHeld:
+		g.missesLinked = true
+	default:
+		g.linked[identify(l.OID, side, s)], g.linkedSize = row, g.linkedSize+n.size()
+	}
+	return nil
+}
+
+// stillRefers reports whether the actions so far would have left a child as it was until its check, had the cascade not deleted it.
 func (a *agenda) stillRefers(t *task, r *removal) bool {
-	child := r.crossing.From.Table
-	for _, k := range child.ForeignKeys {
-		if y := child.CrossingOf(k.Name); y != nil {
-			if side, s := r.values(k.Columns); s != nil && clears(k, r.crossing) && a.removals.acted[identify(a.declared(y), side, s)] {
-				return false
-			}
+	for _, k := range r.Table.ForeignKeys {
+		if !k.Clears(r.crossing) {
 			continue
 		}
-		// Such an action's own cascade might have, which nothing tells any more.
-		_, k = a.Catalog.Declared(child, k)
-		for _, o := range a.removals.origins[slices.Index(a.removals.origins, r.origin)+1:] {
-			if path, reached := a.pathTo(o, k.Parent); reached && o.write.Kinds == catalog.Delete && clears(k, r.crossing) &&
-				cmp.Or(comparePaths(path, t.path), cmp.Compare(k.OID, t.crossing.OID)) < 0 {
-				return false
-			}
+		// The parent's events come before the check only if their path is no longer.
+		path, reached := a.pathFromAfar(r.deletedRow, k, len(t.path))
+		_, whole := a.Catalog.Declared(r.Table, k)
+		if reached && (r.Table.CrossingOf(k.Name) != nil || cmp.Or(comparePaths(path, t.path), cmp.Compare(whole.OID, t.crossing.OID)) < 0) {
+			return false
 		}
 	}
 	return true
 }
 
-// clears reports whether a child has no parent under x once k has acted on a deletion.
-func clears(k catalog.ForeignKey, x *catalog.Crossing) bool {
-	sets := func(name string) bool {
-		return slices.Contains(k.Columns, name) && (k.Sets == nil || slices.Contains(k.Sets, name))
+// pathFromAfar returns the earliest path by which an action so far leads to the deletion of a row's parent under k. It follows at most so many Links.
+func (a *agenda) pathFromAfar(row deletedRow, k catalog.ForeignKey, links int) (path []uint32, reached bool) {
+	side, s := row.values(k.Columns)
+	if s == nil {
+		return nil, false
 	}
-	return k.OnDelete == "c" || k.Acts(catalog.Delete) && slices.ContainsFunc(x.Columns, sets)
+	_, whole := a.Catalog.Declared(row.Table, k)
+	id := identify(whole.OID, side, s)
+	if row.Table.CrossingOf(k.Name) != nil {
+		path, reached = a.removals.acted[id]
+		return path, reached
+	}
+	parent, gone := a.removals.linked[id]
+	if !gone || links == 0 {
+		return nil, false
+	}
+	for _, above := range parent.Table.ForeignKeys {
+		if above.OnDelete != "c" {
+			continue
+		}
+		if start, ok := a.pathFromAfar(parent, above, links-1); ok {
+			_, above = a.Catalog.Declared(parent.Table, above)
+			if longer := append(slices.Clip(start), above.OID); !reached || comparePaths(longer, path) < 0 {
+				path, reached = longer, true
+			}
+		}
+	}
+	return path, reached
 }
 
 // checkRemovals is Checker.check for those notes of a task that stand for deleted children.
@@ -289,8 +336,11 @@ func (a *agenda) checkRemovals(t *task, notes []note) (err error) {
 	if subjects != nil && t.event == lost {
 		broken, err = a.withoutParent(x, search{cat: a.Catalog, in: x.To, of: x.From, subjects: subjects}, broken)
 	}
-	if err != nil || len(broken) == 0 {
+	switch {
+	case err != nil || len(broken) == 0:
 		return err
+	case a.removals.missesLinked:
+		return errTooManyRemovals()
 	}
 	return a.orphaned(x, t.event, subjects[broken[0]])
 }

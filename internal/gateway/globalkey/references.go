@@ -41,6 +41,8 @@ func subjectOf(side catalog.KeySide, rows ...string) string {
 			out := carriers[c.Base.OID].out
 			if c.Base.Caseless {
 				out = "%s::text"
+			} else if out == "" { // that of a key within shards is only compared
+				out = "CASE WHEN num_nulls(%s) = 0 THEN concat(%[1]s) END"
 			}
 			texts = append(texts, bytewise(fmt.Sprintf(out, row+"."+sqltext.Quote(c.Name))))
 		}
@@ -69,6 +71,8 @@ type trigger struct {
 	OnParent               bool
 	Name, Event, Condition string
 	Later                  string `json:",omitempty"`
+	// Table, if set, takes the place of the constraint's own.
+	Table string `json:",omitempty"`
 	// guard takes the place of Condition if that is put off.
 	guard string
 }
@@ -105,6 +109,7 @@ func WatchReference(x *catalog.Crossing) shardwire.Statement {
 	if x.Overtaking != nil {
 		triggers = append(triggers, trigger{Name: "child_delete", Event: "delete", Condition: noteRemoval(x)})
 	}
+	triggers = append(triggers, tracesOf(x)...)
 	if !x.Inherited {
 		add(true, "delete", eventFor(x.OnDelete, deleted), "old")
 		add(true, "update", eventFor(x.OnUpdate, updated), "old")
@@ -113,6 +118,26 @@ func WatchReference(x *catalog.Crossing) shardwire.Statement {
 		}
 	}
 	return catalog.Privileged("watch_reference", x.From.Table.QualifiedName(), x.Name, x.ID, asJSON(triggers))
+}
+
+// tracesOf returns the triggers that note the deleted rows of other tables than the key's own.
+func tracesOf(x *catalog.Crossing) (triggers []trigger) {
+	add := func(r *catalog.Relation, condition string) {
+		triggers = append(triggers, trigger{Table: r.QualifiedName(), Name: fmt.Sprint("trace_", len(triggers)), Event: "delete", Condition: condition})
+	}
+	note := func(key *catalog.Crossing, e event, subject string) string {
+		return fmt.Sprintf("pg_sluice.note(%s, %d, NULL, NULL, NULL, %s)", sqltext.Literal(key.ID), e, subject)
+	}
+	for _, key := range append([]*catalog.Crossing{x}, x.Guards...) {
+		if key.Inner {
+			add(key.From.Table, noteRemoval(key))
+			add(key.To.Table, "CASE WHEN "+isComplete(key.To, "old")+" THEN "+note(key, eventFor(key.OnDelete, deleted), subjectOf(key.To, "old"))+" END")
+		}
+		for i, l := range key.Links {
+			add(l.Row.Table, note(key, unlinked, fmt.Sprintf("'%d'::text || %s", i, subjectOf(l.Row, "old"))))
+		}
+	}
+	return triggers
 }
 
 var likeLiteral = strings.NewReplacer(`\`, `\\`, `%`, `\%`, `_`, `\_`, `"`, `""`)
