@@ -6,10 +6,12 @@ Found by a model that compared stored code with PostgreSQL.
 
 **Cause.** Each copy waits at its cue, which comes before its cascades. Shard 0 went first, through all its rows and their triggers.
 
-**Fix.** If the write may cascade, the copies go through its rows in step, with shard 0 last for each (`KeepInStep`). It is first if the triggers' names sort before PostgreSQL's own.
+**Fix.** If the write may cascade, all copies stop at the start of each trigger that calls, in `sluice.is_further_copy`. Shard 0 runs the trigger while the others wait there (`KeepInStep`). So each shard has done exactly what PostgreSQL would have.
+
+**A wrong fix.** The copies first went from row to row, with shard 0 last. After the last row nothing stopped the others, so the trigger found the children's own cascades done: it made 11 refunds where PostgreSQL makes 30. That fix also needed a rule for triggers' names, and gave up after 128 rows without a call.
 
 **Rejected.** Letting the others finish first shows a trigger the cascades of later rows. Catching them up at its first call would run them inside its blocks, which may be rolled back.
 
-**Cost.** A round trip for each row and shard. So after 128 rows without a call, the others do finish first. With triggers on both sides of `RI_`, the earlier ones find their row's cascades done on other shards.
+**Cost.** A round trip for each shard whenever such a trigger fires, even if it then makes no call.
 
 **Tests.** `reference_cascades.sql` in `test/sql`.

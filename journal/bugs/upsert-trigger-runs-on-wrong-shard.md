@@ -27,3 +27,7 @@ The limits of calls now apply to such a trigger, among them that on the input of
 A model testing the fix found that plain inserts made those calls too. Such a trigger now has two bodies in one function, and runs its own for a row that is on its shard (`catalog/homerow.go`). Shards take turns row by row only in an upsert that has met a row elsewhere. 2,000 rows take 0.34 s in place of 15.7 s, and 0.14 s without the trigger. An error in the body with calls has a later line number than PostgreSQL's.
 
 `TestABeforeTriggerMakesNoCallForARowAtHome` shows it.
+
+## The two bodies stopped moves
+
+An update of the shard key then got 0A000 if the trigger also fired for updates, since it counted as bound to one shard again. An update now chooses its body by the new key, as an insert does. `moved_with_triggers.sql` shows it.

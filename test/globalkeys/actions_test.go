@@ -87,8 +87,8 @@ func TestKeysWithinShardsThatRunTooEarly(t *testing.T) {
 		"SELECT create_distributed_table('users', 'id'), create_distributed_table('listings', 'id')",
 		"SELECT create_distributed_table('orders', 'buyer'), create_distributed_table('tickets', 'buyer')",
 		"INSERT INTO users VALUES (1); INSERT INTO listings VALUES (1); INSERT INTO orders VALUES (1); INSERT INTO tickets VALUES (1, 1)")
-	_, err := s.Try("DELETE FROM users")
-	testcluster.KnownBug(t, "cascade-overtakes-check", err == nil)
+	s.Fails("23503", "DELETE FROM users")
+	s.Want("0", "UPDATE orders SET seller = 1; DELETE FROM users; SELECT count(*) FROM tickets")
 }
 
 func TestATriggerPutsAParentBackWithAChild(t *testing.T) {

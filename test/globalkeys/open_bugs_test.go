@@ -14,3 +14,26 @@ func TestRenumberingTwice(t *testing.T) {
 	_, err := s.Try("UPDATE t SET id = id - 1")
 	testcluster.KnownBug(t, "second-renumbering-is-called-duplicate", testcluster.SQLState(err) == "23505")
 }
+
+// PostgreSQL comes to the buyer first, whose cascade leaves nothing for the seller's check.
+func TestParentsThatAreStoredOutOfOrder(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE users (id int PRIMARY KEY)",
+		"CREATE TABLE orders (seller int REFERENCES users, buyer int REFERENCES users ON DELETE CASCADE)",
+		"SELECT create_distributed_table('users', 'id'), create_distributed_table('orders', 'buyer')")
+	seller, buyer := min(s.clubOn(0), s.clubOn(1)), max(s.clubOn(0), s.clubOn(1))
+	s.Run("INSERT INTO users VALUES (%d), (%d); INSERT INTO orders VALUES (%[2]d, %[1]d)", buyer, seller)
+	_, err := s.Try("DELETE FROM users")
+	testcluster.KnownBug(t, "parents-count-by-value", testcluster.SQLState(err) == "23503")
+}
+
+func TestARenameBeforeADeferredKeyIsChecked(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.RunEach("CREATE TABLE cards (k int, rank int UNIQUE INITIALLY DEFERRED, holder bigint REFERENCES members INITIALLY DEFERRED)",
+		"SELECT create_distributed_table('cards', 'k')")
+	for _, column := range []string{"rank", "holder"} {
+		_, err := s.Try("BEGIN; INSERT INTO cards VALUES (1, 1, 1); ALTER TABLE cards RENAME %s TO other", column)
+		testcluster.KnownBug(t, "rename-meets-deferred-key", testcluster.SQLState(err) == "55006")
+		s.Run("ROLLBACK")
+	}
+}

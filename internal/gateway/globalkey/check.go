@@ -176,7 +176,11 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 		kept = append(kept, references...)
 	}
 	if v, stuck := values.Stuck(); stuck {
-		return a.violation(note{Value: Value{Key: v.key}, shown: v.shown}, "")
+		n := note{Value: Value{Key: v.Key}}
+		if v.Text != "" {
+			n.shown = []byte(v.Text)
+		}
+		return a.violation(n, "")
 	}
 	kept, o.checks = append(kept, o.checks...), nil
 	o.timed = !slices.ContainsFunc(kept, func(n note) bool { return n.shard != kept[0].shard })

@@ -12,16 +12,10 @@ import (
 
 // handovers finds the rows that have swapped values, which the entries alone would let pass.
 type handovers struct {
-	handover.Values[taken]
+	handover.Values[catalog.TableKey]
 	// size counts the bytes for equal values, and spanned those for ranges that overlap. Past MaxHeld of those, only equal ones are seen.
 	size, spanned int
 	parser        span.Parser
-}
-
-// taken is what an error needs of a note.
-type taken struct {
-	key   catalog.TableKey
-	shown []byte
 }
 
 // The bytes that are kept for a value that is given up, for each of its ranges, and for one that changes hands.
@@ -71,7 +65,7 @@ func (h *handovers) add(notes []note) error {
 
 // take returns how many bytes it keeps.
 func (h *handovers) take(n note, hash uint64, by handover.Turn, spans ...span.Span) int {
-	givers := h.Take(hash, by, taken{n.Key, n.shown}, spans...)
+	givers := h.Take(hash, by, handover.Label[catalog.TableKey]{Key: n.Key, Text: string(n.shown)}, spans...)
 	if givers == 0 {
 		return 0
 	}

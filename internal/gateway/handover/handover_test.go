@@ -39,7 +39,7 @@ func TestRowsAreStuckOnlyIfNoOrderServes(t *testing.T) {
 			v.Free(uint64(from), turns[from])
 		}
 		for i, turn := range turns {
-			v.Take(targets[i], turn, targets[i])
+			v.Take(targets[i], turn, Label[uint64]{Key: targets[i]})
 		}
 		if _, stuck := v.Stuck(); stuck == canMerge(slices.Collect(slices.Chunk(slices.Concat(shards...), 1))) {
 			t.Fatalf("stuck is %t for %v in any order", stuck, shards)
@@ -60,8 +60,8 @@ func TestARangeIsTakenFromAllThatItOverlaps(t *testing.T) {
 		v.Free(1, a, of("[0,4)"))
 		v.Free(1, b, of("[10,12)"))
 		v.Free(1, c, of("[12,14)"))
-		givers := v.Take(1, a, "", of("[1,13)"))
-		v.Take(1, b, "", of(taken))
+		givers := v.Take(1, a, Label[string]{}, of("[1,13)"))
+		v.Take(1, b, Label[string]{}, of(taken))
 		if _, stuck := v.Stuck(); givers != 2 || stuck != want {
 			t.Errorf("for %s stuck is %t, with %d givers", taken, stuck, givers)
 		}
@@ -74,11 +74,11 @@ func TestTheLabelIsOfAValueInTheCycle(t *testing.T) {
 	v.Free(1, a)
 	v.Free(2, b)
 	v.Free(3, a)
-	v.Take(3, Turn{}, "bystander")
-	v.Take(2, a, "swapped")
-	v.Take(1, b, "swapped")
+	v.Take(3, Turn{}, Label[string]{Key: "bystander"})
+	v.Take(2, a, Label[string]{Key: "swapped"})
+	v.Take(1, b, Label[string]{Key: "swapped"})
 	for _, v.Published = range []bool{false, true} {
-		if label, _ := v.Stuck(); label != "swapped" {
+		if label, _ := v.Stuck(); label.Key != "swapped" {
 			t.Errorf("got %q", label)
 		}
 	}

@@ -24,6 +24,9 @@ func ownKeys(r *catalog.Relation) []catalog.Unique {
 	return slices.DeleteFunc(slices.Clone(r.Unique), func(u catalog.Unique) bool { return !u.Exact && u.Entry == "" || r.GlobalKey(u.Name) != nil })
 }
 
+// maxText is how many characters of a value serve to order it.
+const maxText = 48
+
 // uniqueSpelling returns SQL for a row r's values in those, as a word for each.
 func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 	var words []string
@@ -33,7 +36,11 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 			columns = append(columns, "(r)."+sqltext.Quote(name))
 		}
 		entry := cmp.Or(u.Entry, fmt.Sprintf("CASE WHEN num_nulls(%s) = 0 THEN sha256(convert_to(concat(ROW(%[1]s)), 'UTF8')) END", strings.Join(columns, ", ")))
-		words = append(words, "encode("+entry+", 'hex')")
+		word := "encode(" + entry + ", 'hex')"
+		if u.Entry == "" {
+			word += fmt.Sprintf(", ':', encode(convert_to(left(concat(ROW(%s)), %d), 'UTF8'), 'hex')", strings.Join(columns, ", "), maxText)
+		}
+		words = append(words, word)
 	}
 	if c.Follows {
 		return ""
@@ -45,6 +52,8 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 type value struct {
 	hash  uint64
 	spans []span.Span
+	// text is how it begins, if it is of plain columns.
+	text string
 }
 
 // readValues takes the words of uniqueSpelling.
@@ -53,7 +62,9 @@ func readValues(words []byte) (all []value) {
 		return nil
 	}
 	for word := range bytes.SplitSeq(words, []byte(" ")) {
-		var v value
+		word, text, _ := bytes.Cut(word, []byte(":"))
+		text, _ = hex.AppendDecode(nil, text)
+		v := value{text: string(text)}
 		if entry, _ := hex.AppendDecode(nil, word); len(entry) >= sha256.Size { // a shard has encoded it
 			v.hash = binary.BigEndian.Uint64(entry)
 			for rest, ok := entry[sha256.Size:], true; ok && len(rest) > 0; {
@@ -85,11 +96,13 @@ func (c Carrier) checkSwaps(rows []row) error {
 			}
 		}
 		each(func(r row) []value { return r.frees }, func(v value, by handover.Turn, _ int) { values.Free(v.hash, by, v.spans...) })
-		each(func(r row) []value { return r.takes }, func(v value, by handover.Turn, key int) { pairs += values.Take(v.hash, by, key, v.spans...) })
-		if key, stuck := values.Stuck(); stuck {
-			name := ownKeys(table)[key].Name
+		each(func(r row) []value { return r.takes }, func(v value, by handover.Turn, key int) {
+			pairs += values.Take(v.hash, by, handover.Label[int]{Key: key, Text: v.text}, v.spans...)
+		})
+		if label, stuck := values.Stuck(); stuck {
+			name := ownKeys(table)[label.Key].Name
 			e := sqlerr.New("23505", `duplicate key value violates unique constraint "%s"`, name)
-			if ownKeys(table)[key].Excludes {
+			if ownKeys(table)[label.Key].Excludes {
 				e = sqlerr.New("23P01", `conflicting key value violates exclusion constraint "%s"`, name)
 			}
 			e.SchemaName, e.TableName, e.ConstraintName = table.Schema, table.Name, name

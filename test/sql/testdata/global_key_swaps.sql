@@ -25,6 +25,15 @@ UPDATE lines SET id = id - 1
 UPDATE lines SET id = id - 1
 UPDATE lines SET id = id - 1
 TABLE lines
+-- Not so against the order of both the rows and their values, even if no two neighbours share a shard.
+CREATE TABLE steps (id int PRIMARY KEY)
+CREATE TABLE rungs (k int, place int UNIQUE)
+sluice: SELECT create_distributed_table('steps', 'id'), create_distributed_table('rungs', 'k')
+INSERT INTO steps SELECT generate_series(1, 40)
+INSERT INTO rungs SELECT g % 2, g FROM generate_series(1, 40) g
+CREATE FUNCTION climbs(statement text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN EXECUTE statement; RETURN true; EXCEPTION WHEN unique_violation THEN RETURN false; END $$
+SELECT climbs('UPDATE steps SET id = id + 1')
+SELECT climbs('UPDATE rungs SET place = place + 1')
 CREATE TABLE ranks (id int, place int UNIQUE DEFERRABLE)
 sluice: SELECT create_distributed_table('ranks', 'id')
 INSERT INTO ranks SELECT g, g FROM generate_series(1, 8) g
