@@ -10,7 +10,7 @@ Found by a model checking the promises.
 
 **Rejected.** A first fix ordered only `RESTRICT`, and took each protected row's parent for the first. That refuses deletions which PostgreSQL accepts. Leaving all keys of such a table to the gateway would be exact, but brings them the refusals of keys across shards.
 
-**Still open,** as `cascade-overtakes-check`: the gateway [counts the other deleted children](restrict-yields-to-other-parents-cascade.md), unless an earlier action across shards leads to a cascade that could have removed them in time. The rows between are gone by then, and nothing tells whether that action would have found them. `TestKeysWithinShardsThatRunTooEarly` shows it.
+That left the [children on other shards](restrict-yields-to-other-parents-cascade.md), and [longer ways to them](cascade-overtakes-check.md).
 
 **Cost.** A round trip for each further action of a statement, and up to 32 turns between checks and actions.
 

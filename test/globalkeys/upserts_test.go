@@ -150,7 +150,7 @@ func TestABeforeTriggerMakesNoCallForARowAtHome(t *testing.T) {
 // Each proposed row has the id of a third one, which only matters if it meets none.
 func TestAnUpsertBlamesNoThirdRowWhenItsOwnHasMoved(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 3, Replicas: 1, Gateways: 1})
-	mover, near := s.cluster.Session(t, 0), s.clubOn(0)
+	mover, near, far := s.cluster.Session(t, 0), s.clubOn(0), s.clubOn(1)
 	s.Run("INSERT INTO members VALUES (%d, 'ann', 1), (%[1]d, 'bob', 2), (%d, 'cy', 3), (%[2]d, 'di', 4)", near, s.clubOn(2))
 	const onConflict = " ON CONFLICT (email) DO UPDATE SET visits = members.visits + 1"
 	for _, rows := range []string{
@@ -165,7 +165,7 @@ func TestAnUpsertBlamesNoThirdRowWhenItsOwnHasMoved(t *testing.T) {
 			id := s.ID()
 			wait := s.Start("INSERT INTO members VALUES "+rows, near)
 			mover.AwaitBlocked(id)
-			mover.Run("UPDATE members SET club = %d WHERE id = 1; COMMIT", s.clubOn(1))
+			mover.Run("UPDATE members SET club = %d WHERE id = 1; COMMIT", far)
 			if _, err := wait(); err != nil {
 				t.Fatalf("%s at %s: %v", rows, level, err)
 			}

@@ -22,7 +22,7 @@ type midwayNotes struct {
 // handOverNotes comes before q runs for a call of part i.
 func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	r := c.run
-	if !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || r.missesUpsert(q)) {
+	if !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || c.missesNotes(q)) {
 		return nil
 	}
 	var shards []int
@@ -63,17 +63,23 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	return c.kept.notices.add(side.keyWrites.checker.Notices)
 }
 
-// missesUpsert reports whether the statement is an upsert that meets rows elsewhere, and q uses neither an entry nor a row that it may move.
-func (r *Run) missesUpsert(q *plan.Query) bool {
-	cat := r.env.Catalog
-	target := cat.RelationByOID(r.keyWrites.checker.Target.Table)
-	if r.keyWrites.misplaced == nil || target == nil {
+// missesNotes reports whether the statement is an upsert or a move whose triggers fire away from their rows' shards,
+// and q uses neither an entry nor a row that may yet be moved or acted on.
+func (c *calling) missesNotes(q *plan.Query) bool {
+	w, cat := c.run.keyWrites, c.run.env.Catalog
+	target := cat.RelationByOID(w.checker.Target.Table)
+	if own := c.run.query(); target == nil || w.misplaced == nil && (!w.relocating || own == nil || own.WritesInWith) {
 		return false
 	}
-	moving := cat.ActedOnFrom(target)
+	unsettled := cat.ActedOnFrom(target)
+	for _, r := range cat.Relations() {
+		if r != target && c.parts[0].Access.Rekeys.Meets(cat.Roots(r.OID)) {
+			unsettled = append(unsettled, cat.ActedOnFrom(r)[1:]...)
+		}
+	}
 	return !slices.ContainsFunc(q.Reached, func(oid uint32) bool {
 		used := cat.RelationByOID(oid)
-		return used == nil || used.GlobalKeys != nil || slices.Contains(moving, used)
+		return used == nil || used.GlobalKeys != nil || slices.Contains(unsettled, used)
 	})
 }
 

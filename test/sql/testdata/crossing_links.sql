@@ -1,0 +1,51 @@
+-- A child that a cascade has deleted too early counts, unless an action across shards would have come to it in time.
+CREATE TYPE lane AS ENUM ('web', 'shop')
+CREATE TABLE users (id int PRIMARY KEY)
+CREATE TABLE orders (buyer int, lane lane, seller int REFERENCES users ON DELETE CASCADE, PRIMARY KEY (buyer, lane)) PARTITION BY LIST (lane)
+CREATE TABLE all_orders PARTITION OF orders DEFAULT
+CREATE TABLE shops (id int PRIMARY KEY REFERENCES users ON DELETE CASCADE)
+CREATE TABLE listings (id int PRIMARY KEY REFERENCES shops ON DELETE CASCADE)
+ALTER TABLE orders ADD FOREIGN KEY (buyer) REFERENCES users ON DELETE CASCADE
+CREATE TABLE lines (buyer int, lane lane, n int, PRIMARY KEY (buyer, n), FOREIGN KEY (buyer, lane) REFERENCES orders ON DELETE CASCADE)
+CREATE TABLE tickets (buyer int, n int, listing int REFERENCES listings, FOREIGN KEY (buyer, n) REFERENCES lines ON DELETE CASCADE)
+sluice: SELECT create_distributed_table('users', 'id'), create_distributed_table('shops', 'id'), create_distributed_table('listings', 'id'),
+  create_distributed_table('orders', 'buyer'), create_distributed_table('lines', 'buyer'), create_distributed_table('tickets', 'buyer')
+INSERT INTO users SELECT generate_series(1, 6)
+INSERT INTO shops TABLE users
+INSERT INTO listings TABLE users
+INSERT INTO orders VALUES (1, 'web', NULL), (2, 'web', 2), (3, 'web', 6), (4, 'web', NULL), (4, 'shop', 4), (5, 'shop', 5)
+INSERT INTO lines VALUES (1, 'web', 1), (2, 'web', 1), (3, 'web', 1), (4, 'web', 1), (4, 'shop', 2), (5, 'shop', 1)
+INSERT INTO tickets SELECT buyer, n, buyer FROM lines
+error: DELETE FROM users WHERE id = 1
+DELETE FROM users WHERE id = 2
+error: DELETE FROM users WHERE id = 3
+ALTER TABLE orders RENAME seller TO vendor
+error: DELETE FROM users WHERE id = 4
+DO $$ BEGIN DELETE FROM users WHERE id = 5; END $$
+TABLE tickets
+-- The tables between can go, and leave the key.
+DROP TABLE orders CASCADE
+error: DELETE FROM users WHERE id = 1
+DELETE FROM lines
+DELETE FROM users
+-- A key within shards is checked late if an action across shards deletes its parent. It counts such children too.
+CREATE TABLE events (owner int PRIMARY KEY REFERENCES users ON DELETE CASCADE)
+CREATE TABLE halls (owner int PRIMARY KEY REFERENCES events ON DELETE CASCADE)
+CREATE TABLE offers (owner int PRIMARY KEY, seller int REFERENCES users ON DELETE CASCADE)
+CREATE TABLE seats (owner int CONSTRAINT in_hall REFERENCES halls ON DELETE CASCADE CONSTRAINT offered REFERENCES offers ON DELETE RESTRICT)
+sluice: SELECT create_distributed_table('events', 'owner'), create_distributed_table('halls', 'owner'), create_distributed_table('offers', 'owner'),
+  create_distributed_table('seats', 'owner')
+INSERT INTO users SELECT generate_series(1, 4)
+INSERT INTO events TABLE users
+INSERT INTO halls TABLE users
+INSERT INTO offers VALUES (1, 1), (2, NULL), (3, 3), (4, 4)
+INSERT INTO seats VALUES (1), (2), (4)
+error: DELETE FROM users WHERE id = 1
+error: DELETE FROM offers WHERE owner = 1
+DELETE FROM users WHERE id IN (2, 3)
+DO $$ BEGIN DELETE FROM halls WHERE owner = 4; DELETE FROM users WHERE id = 4; END $$
+ALTER TABLE seats DROP CONSTRAINT offered, ADD CONSTRAINT offered FOREIGN KEY (owner) REFERENCES offers
+error: DELETE FROM users WHERE id = 1
+ALTER TABLE seats DROP CONSTRAINT in_hall, ADD FOREIGN KEY (owner) REFERENCES events ON DELETE CASCADE
+DELETE FROM users WHERE id = 1
+TABLE seats
