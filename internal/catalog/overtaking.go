@@ -14,14 +14,6 @@ type Overtaking struct {
 	Row KeySide
 }
 
-// Link is a key within shards by which an action across shards can go on to delete such a child, or to clear its reference.
-// Shards note its deleted parents, since only they tell whether that action would have.
-type Link struct {
-	ForeignKey
-	// Row is of the parent or one of its partitions. It begins with the columns referred to, and has those of the keys that cascade to it.
-	Row KeySide
-}
-
 // deriveOvertaking completes the keys across shards, and returns them with the Inner ones.
 func (c *Catalog) deriveOvertaking(crossings []*Crossing) (all []*Crossing) {
 	slices.SortFunc(crossings, func(a, b *Crossing) int { return cmp.Compare(a.OID, b.OID) })
@@ -35,14 +27,13 @@ func (c *Catalog) deriveOvertaking(crossings []*Crossing) (all []*Crossing) {
 			all = append(all, x.Guards...)
 		}
 	}
-	linked := map[uint32]bool{}
 	for _, x := range all {
 		if x.Overtaking != nil {
 			table, k := c.Declared(x.From.Table, x.ForeignKey)
 			cmp.Or(table.CrossingOf(k.Name), x).Overtaken = true
-			x.Links = c.linksAbove(x.From.Table, func(k ForeignKey) bool { return k.Clears(x) }, linked)
 		}
 	}
+	c.deriveLinks(all)
 	for _, x := range slices.Backward(all) {
 		x.extendID()
 	}
@@ -65,7 +56,7 @@ func (x *Crossing) extendID() {
 		add(o.Row)
 	}
 	for _, l := range x.Links {
-		defining = fmt.Appendf(defining, " %d", l.Row.Table.OID)
+		defining = fmt.Appendf(defining, " %d %t", l.Row.Table.OID, l.Whole)
 		add(l.Row)
 	}
 	for _, guard := range x.Guards {
@@ -109,7 +100,7 @@ func (c *Catalog) overtakingOf(x, through *Crossing) *Overtaking {
 			o.Cascades, names = append(o.Cascades, k.Columns), append(names, x.SameParent(k)...)
 			c.trace(c.relationByOID[k.Parent])
 		}
-		if k.Clears(x) && (child.CrossingOf(k.Name) != nil || c.cascadesFromAfar(k.Parent)) {
+		if k.Clears(x) && (child.CrossingOf(k.Name) != nil || c.cascadesFromAfar(k.Parent) || c.hasSeveralWays(k.Parent)) {
 			names = append(names, k.Columns...)
 		}
 	}
@@ -126,31 +117,6 @@ func (k ForeignKey) Clears(x *Crossing) bool {
 		return slices.Contains(k.Columns, name) && (k.Sets == nil || slices.Contains(k.Sets, name))
 	}
 	return k.OnDelete == "c" || k.Acts(Delete) && slices.ContainsFunc(x.Columns, sets)
-}
-
-// linksAbove returns the Links among those keys of a table that pass a test, and the further ones that lead there. It skips those that are linked.
-func (c *Catalog) linksAbove(r *Relation, test func(ForeignKey) bool, linked map[uint32]bool) (links []Link) {
-	cascades := func(k ForeignKey) bool { return k.OnDelete == "c" }
-	for _, k := range r.ForeignKeys {
-		if !test(k) || r.CrossingOf(k.Name) != nil || !c.cascadesFromAfar(k.Parent) {
-			continue
-		}
-		if _, k = c.Declared(r, k); linked[k.OID] || k.Inherited {
-			continue
-		}
-		linked[k.OID] = true
-		for _, parent := range c.leaves(c.relationByOID[k.Parent]) {
-			names := slices.Clone(k.ParentColumns)
-			for _, above := range parent.ForeignKeys {
-				if cascades(above) {
-					names = append(names, above.Columns...)
-				}
-			}
-			parent.traced = true
-			links = append(append(links, Link{k, sideOf(parent, names)}), c.linksAbove(parent, cascades, linked)...)
-		}
-	}
-	return links
 }
 
 func (c *Catalog) trace(r *Relation) {

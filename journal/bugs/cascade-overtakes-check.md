@@ -10,6 +10,8 @@ A key within shards had the same fault. If an action across shards deletes its p
 
 **Fix.** Shards also note the deleted rows of the tables between (`catalog.Link`), and the gateway follows them from the child up to an action that has run. A key within shards that such an action can reach late gets the notes of a key across shards (`Crossing.Inner`), and the shards still check it. Those triggers belong to a key across shards, so they come and go with it.
 
+**Several ways.** A row's place in the queue came from the schema's shortest chain of cascades. That is too early for a reply deep in a tree, so its action or cascade overtook a check. Where a table can be reached in several ways and a check depends on it, the same notes now give each row its own path (`globalkey/paths.go`).
+
 **Rejected.** Leaving the inner cascades to the gateway would need none of these notes. But it made a bulk deletion 40 times slower and inserts 8 times, and brings the refusals of keys across shards to schemas that work. It would not mend the key within shards either. Counting every such child refuses deletions that PostgreSQL accepts.
 
 **Cost.** A note for each deleted row of those tables, only in such schemas. Inserts and updates pay nothing.

@@ -111,7 +111,7 @@ func (a *agenda) add(notes []note, o *origin) {
 			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: o.timed}
 			t.path = slices.Concat(o.path, a.Catalog.CascadeTo(o.write, t.cause()))
 			slices.SortStableFunc(t.notes, t.byRow)
-			a.tasks = append(a.tasks, t)
+			a.tasks = append(a.tasks, a.byPath(t, o)...)
 		}
 	}
 }

@@ -78,10 +78,10 @@ const (
 	refers
 	// A row has given up a value of a deferrable key, which is released only when that is checked.
 	doomed
-	// A cascade within a shard has deleted a child.
-	removed
 	// A parent of a catalog.Link has been deleted.
 	unlinked
+	// A cascade within a shard has deleted a child.
+	removed
 )
 
 type note struct {
@@ -191,7 +191,7 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 
 // earliest returns the first event that any of the sources may yet give.
 func earliest(sources []source) event {
-	first := unlinked
+	first := removed
 	for _, s := range sources {
 		first = min(first, s.next)
 	}

@@ -63,7 +63,7 @@ type removals struct {
 	waiting map[uint64][]*removal
 	// acted has the paths of the parents whose deletions' actions have run, and linked the deleted parents of each catalog.Link.
 	acted            map[uint64][]uint32
-	linked           map[uint64]deletedRow
+	linked           map[uint64]*linkedRow
 	size, linkedSize int
 	// These say that some were not kept, for lack of room.
 	missesParents, missesChildren, missesLinked bool
@@ -73,7 +73,7 @@ type removals struct {
 func (g *removals) begin(write catalog.Change, path []uint32) *origin {
 	if g.origins == nil {
 		g.parents, g.waiting, g.acted = map[uint64]moment{}, map[uint64][]*removal{}, map[uint64][]uint32{}
-		g.linked = map[uint64]deletedRow{}
+		g.linked = map[uint64]*linkedRow{}
 	}
 	o := &origin{write: write, path: path, cascades: map[uint32][]uint32{}}
 	g.origins = append(g.origins, o)
@@ -134,6 +134,11 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 	g := &a.removals
 	busy = busy || slices.ContainsFunc(notes, func(n note) bool { return n.event.acts() })
 	for _, n := range notes {
+		if n.event == unlinked {
+			if err := g.keepLinked(n, o); err != nil {
+				return nil, err
+			}
+		}
 		if n.event != restricted && n.event != lost || !n.crossing.Overtaken {
 			continue
 		}
@@ -148,11 +153,6 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		}
 	}
 	for _, n := range notes {
-		if n.event == unlinked && (busy || o.path != nil) {
-			if err := g.keepLinked(n); err != nil {
-				return nil, err
-			}
-		}
 		if n.event != removed {
 			continue
 		}
@@ -174,7 +174,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 			g.waiting[id], g.size = append(g.waiting[id], r), g.size+n.size()
 		}
 	}
-	return slices.DeleteFunc(notes, func(n note) bool { return n.event >= removed || n.crossing.Inner }), nil
+	return slices.DeleteFunc(notes, func(n note) bool { return n.event >= unlinked || n.crossing.Inner }), nil
 }
 
 // matchWaiting follows the last of a write's notes.
@@ -220,7 +220,7 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 	}
 	first := false
 	for _, k := range child.ForeignKeys {
-		if k.OnDelete == "c" && child.CrossingOf(k.Name) == nil && slices.Equal(k.Columns, r.cascade) {
+		if child.CascadesWithin(k) && slices.Equal(k.Columns, r.cascade) {
 			order := a.compareCascade(parent, r, k)
 			if order > 0 {
 				return
@@ -238,7 +238,13 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey) int {
 	x := a.declared(r.crossing)
 	checked, reachesCheck := a.pathTo(parent.origin, x.Parent)
+	if path, known := a.pathOfParent(r.deletedRow, r.crossing.ForeignKey, parent.origin); known {
+		checked = path
+	}
 	cascaded, reachesCascade := a.pathTo(r.origin, k.Parent)
+	if path, known := a.pathOfParent(r.deletedRow, k, r.origin); known {
+		cascaded = path
+	}
 	if (!reachesCheck || !reachesCascade) && (k.Parent != x.Parent || r.origin != parent.origin) {
 		return 0
 	}
@@ -260,24 +266,6 @@ func (g *removals) noteAction(x *catalog.Crossing, subjects []subject, path []ui
 	}
 }
 
-// keepLinked takes the note of a Link's parent.
-func (g *removals) keepLinked(n note) error {
-	i, err := strconv.Atoi(*n.subject[0])
-	if err != nil || i < 0 || i >= len(n.crossing.Links) || len(n.subject) != 1+len(n.crossing.Links[i].Row.Columns) {
-		return errMalformed
-	}
-	l := n.crossing.Links[i]
-	row := deletedRow{l.Row, n.subject[1:]}
-	switch side, s := row.values(l.ParentColumns); {
-	case s == nil:
-	case g.linkedSize > MaxHeld:
-		g.missesLinked = true
-	default:
-		g.linked[identify(l.OID, side, s)], g.linkedSize = row, g.linkedSize+n.size()
-	}
-	return nil
-}
-
 // stillRefers reports whether the actions so far would have left a child as it was until its check, had the cascade not deleted it.
 func (a *agenda) stillRefers(t *task, r *removal) bool {
 	for _, k := range r.Table.ForeignKeys {
@@ -292,36 +280,6 @@ func (a *agenda) stillRefers(t *task, r *removal) bool {
 		}
 	}
 	return true
-}
-
-// pathFromAfar returns the earliest path by which an action so far leads to the deletion of a row's parent under k. It follows at most so many Links.
-func (a *agenda) pathFromAfar(row deletedRow, k catalog.ForeignKey, links int) (path []uint32, reached bool) {
-	side, s := row.values(k.Columns)
-	if s == nil {
-		return nil, false
-	}
-	_, whole := a.Catalog.Declared(row.Table, k)
-	id := identify(whole.OID, side, s)
-	if row.Table.CrossingOf(k.Name) != nil {
-		path, reached = a.removals.acted[id]
-		return path, reached
-	}
-	parent, gone := a.removals.linked[id]
-	if !gone || links == 0 {
-		return nil, false
-	}
-	for _, above := range parent.Table.ForeignKeys {
-		if above.OnDelete != "c" {
-			continue
-		}
-		if start, ok := a.pathFromAfar(parent, above, links-1); ok {
-			_, above = a.Catalog.Declared(parent.Table, above)
-			if longer := append(slices.Clip(start), above.OID); !reached || comparePaths(longer, path) < 0 {
-				path, reached = longer, true
-			}
-		}
-	}
-	return path, reached
 }
 
 // checkRemovals is Checker.check for those notes of a task that stand for deleted children.

@@ -134,7 +134,11 @@ func tracesOf(x *catalog.Crossing) (triggers []trigger) {
 			add(key.To.Table, "CASE WHEN "+isComplete(key.To, "old")+" THEN "+note(key, eventFor(key.OnDelete, deleted), subjectOf(key.To, "old"))+" END")
 		}
 		for i, l := range key.Links {
-			add(l.Row.Table, note(key, unlinked, fmt.Sprintf("'%d'::text || %s", i, subjectOf(l.Row, "old"))))
+			byCascade := "NULL"
+			if l.Whole { // no key has more than 32 columns
+				byCascade = `CASE WHEN pg_trigger_depth() = 0 THEN NULL WHEN pg_sluice.is_cascade('%DELETE FROM %" WHERE $1% OPERATOR(%', 32) THEN '' END`
+			}
+			add(l.Row.Table, note(key, unlinked, fmt.Sprintf("ARRAY['%d', %s]::text[] || %s", i, byCascade, subjectOf(l.Row, "old"))))
 		}
 	}
 	return triggers

@@ -49,3 +49,24 @@ error: DELETE FROM users WHERE id = 1
 ALTER TABLE seats DROP CONSTRAINT in_hall, ADD FOREIGN KEY (owner) REFERENCES events ON DELETE CASCADE
 DELETE FROM users WHERE id = 1
 TABLE seats
+-- Where cascades can come to a table in several ways, each row has the place of the way that came to it.
+CREATE TABLE teams (id int PRIMARY KEY)
+CREATE TABLE cards (team int, id int UNIQUE, root int, above int, PRIMARY KEY (team, id), FOREIGN KEY (team, above) REFERENCES cards ON DELETE CASCADE)
+CREATE TABLE boards (team int REFERENCES teams ON DELETE CASCADE, id int, PRIMARY KEY (team, id))
+ALTER TABLE cards ADD FOREIGN KEY (team, root) REFERENCES boards ON DELETE CASCADE
+CREATE TABLE labels (team int, id int UNIQUE, board int, FOREIGN KEY (team, board) REFERENCES boards ON DELETE CASCADE)
+CREATE TABLE pins (team int, card int, far_card int REFERENCES cards (id) ON DELETE CASCADE, label int REFERENCES labels (id),
+  FOREIGN KEY (team, card) REFERENCES cards ON DELETE CASCADE)
+sluice: SELECT create_distributed_table('teams', 'id'), create_distributed_table('cards', 'team'), create_distributed_table('boards', 'team'),
+  create_distributed_table('labels', 'team'), create_distributed_table('pins', 'team')
+INSERT INTO teams SELECT generate_series(1, 5)
+INSERT INTO boards SELECT id, id FROM teams
+INSERT INTO labels SELECT id, id, id FROM teams
+INSERT INTO cards SELECT id, id, id, NULL FROM teams UNION ALL SELECT id, id + 10, NULL, id FROM teams
+INSERT INTO pins VALUES (1, 1, NULL, 1), (2, 12, NULL, 2), (3, NULL, 3, 3), (4, NULL, 14, 4)
+DELETE FROM teams WHERE id = 1
+error: DELETE FROM teams WHERE id = 2
+DELETE FROM teams WHERE id = 3
+error: DELETE FROM teams WHERE id = 4
+DELETE FROM cards WHERE team > 3
+TABLE pins
