@@ -23,7 +23,9 @@ CREATE FUNCTION pg_sluice.round() RETURNS bigint LANGUAGE sql STABLE AS $$
 $$;
 
 -- Orders notes, and tells rounds apart. Each note writes over 64 bytes of WAL. A clock can step back, and a count would with a savepoint.
-CREATE FUNCTION pg_sluice.moment() RETURNS bigint LANGUAGE sql RETURN (pg_current_wal_insert_lsn() - '0/0')::bigint / 64;
+CREATE FUNCTION pg_sluice.moment() RETURNS bigint LANGUAGE sql AS $$
+  SELECT (sluice.backend_wal_insert_lsn() - '0/0')::bigint / 64;
+$$;
 
 CREATE FUNCTION pg_sluice.open_round() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
