@@ -12,6 +12,6 @@
 
 **Rejected.** Sending such a statement as deletes and then inserts. It would accept what PostgreSQL refuses, a subscriber would lose its own further columns, and a publication may leave out either action.
 
-**Cost.** A statement that replaces ranges of a global key has them parsed. Past about 350,000 only equal ones are compared, so no statement meets a new limit.
+**Cost.** A statement that replaces ranges of a global key has them parsed. Past about 350,000 only equal ones are compared, so no statement meets a new limit. In single runs on a busy machine, shifting 10,000 ranges took 2.3 and 3.1 s before, and 2.6 and 2.8 s after. Changing 20,000 shard keys on three shards took 1.6 and 1.5 s, and then 1.8 and 1.6 s.
 
 **Tests.** `TestOverlappingRangesAreSwapped` in `test/feed`, `global_key_swaps.sql`, `moved_rows_swap.sql` and `TestARangeIsTakenFromAllThatItOverlaps`.

@@ -42,5 +42,8 @@ CREATE TABLE ring (place int PRIMARY KEY, who int)
 sluice: SELECT create_distributed_table('ring', 'place')
 INSERT INTO ring SELECT g, g FROM generate_series(1, 30) g
 error: UPDATE ring SET place = (place + 28) % 30 + 1
+error: UPDATE ring SET place = (place + 27) % 29 + 1 WHERE place <= 29
+error: UPDATE ring SET place = (place + 26) % 28 + 1 WHERE place <= 28
+error: UPDATE ring SET place = (place + 25) % 27 + 1 WHERE place <= 27
 UPDATE ring SET place = place - 1
 TABLE ring
