@@ -186,11 +186,14 @@ func TestPublishedTableIsDeletedFromSpentDisks(t *testing.T) {
 	d.fill(44)
 	d.awaitRefusal("INSERT INTO orders VALUES (1)")
 	d.RunEach("BEGIN", "DELETE FROM events WHERE id <= 10")
-	testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0))).Want("t", "SELECT pg_table_size('sluice.feed_rows') < 20000")
+	direct := testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0)))
+	direct.Want("t", "SELECT pg_table_size('sluice.feed_rows') < 20000")
 	d.Run("COMMIT")
 	for last := 20; last < 1200; last += 10 {
 		d.Run("DELETE FROM events WHERE id <= %d", last)
 	}
+	// It would copy the rows that some snapshot can still see.
+	direct.Await("0", "SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) > age('%s'::xid8::xid)", direct.Run("SELECT pg_snapshot_xmax(pg_current_snapshot())"))
 	d.Run("VACUUM FULL events")
 	d.awaitCommit()
 }
