@@ -114,5 +114,6 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | --- | --- | --- | --- | --- |
 | Gate, with guessed weights and fewer marks | shared, load 200 | 27 min | 22,500 | `TestSortsTogetherLeaveTheReserve`, `TestDamagedMemberCopiesAnew` |
 | Gate, with copies | shared, load 160 | 19 min, warm cache | 14,700 | `TestDamagedMemberCopiesAnew`, for a standby that the test before had left unready |
+| Gate, 18592045, a fresh clone with dependencies compiled | idle | 10 min 43 s | 13,600 | `TestLayoutIsThatOfTheLinkVersion` and `TestADumpThatBeginsDuringAConcurrentDrop`, both outdated by changes to the code |
 
-The weights from these two runs were cut by 20 to 35%, as a guess at an idle machine.
+Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
