@@ -19,4 +19,4 @@ A fault therefore leaves each clock at the latest time that it has shown, and wa
 
 ## What is left
 
-Sluice used `pg_sleep` twice itself. The pause of concurrent DDL now sleeps in the gateway. The other lasts 5 ms, while a replication slot is still in use. That one and `lock_timeout` still follow the wall clock. They decide no result, but a step back inside such a wait lengthens it.
+Sluice uses `pg_sleep` twice itself: for 50 ms between the looks of concurrent DDL, and for 5 ms while a replication slot is still in use. Those and `lock_timeout` follow the wall clock. They decide no result, but a step back inside such a wait lengthens it. Sleeping in the gateway was tried for the first, and taken back: the wait then no longer showed on the shard, where a test orders its events by it.

@@ -166,7 +166,7 @@ func TestADumpThatBeginsDuringAConcurrentDrop(t *testing.T) {
 	other.RunEach("SELECT FROM built", "BEGIN ISOLATION LEVEL READ COMMITTED", fmt.Sprintf("INSERT INTO built VALUES (%d)", s.keyOn(0)))
 	first := onShard(t, cluster, 0)
 	dropped := s.Start("DROP INDEX CONCURRENTLY i")
-	first.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE query = 'SELECT ''pause''' AND state = 'idle in transaction'")
+	first.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%%pg_sleep(0.05)'")
 	dump.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", "SELECT count(*) FROM pg_class", "LOCK built IN ACCESS SHARE MODE")
 	other.Run("ROLLBACK")
 	first.Await("0", "SELECT count(*) FROM pg_class WHERE oid = to_regclass('%s.i')", schemaOf(t))

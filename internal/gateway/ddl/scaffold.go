@@ -92,11 +92,7 @@ func (c *change) pause(began time.Time) error {
 	if c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout {
 		return sqlerr.New("55P03", "canceling statement due to lock timeout")
 	}
-	if err := c.do(first, sql("SELECT 'pause'")); err != nil {
-		return err
-	}
-	time.Sleep(50 * time.Millisecond) // pg_sleep would last longer if the shard's clock stepped back
-	return nil
+	return c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)"))
 }
 
 // checkCopiedIndexes follows a statement that may have copied an index that is being built or dropped.
