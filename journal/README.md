@@ -7,6 +7,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Shards | [storage](storage.md) | Why unmodified PostgreSQL, behind a node of our own? |
 | | [snapshots](snapshots.md) | How do separate servers show one snapshot? |
 | | [commit](commit.md) | Who decides a commit, and what does its record cost? |
+| | [deferred-turns](deferred-turns.md) | How do the shards' deferred triggers and checks keep one order? |
 | | [attempt](attempt.md) | When does a snapshot move, a pipeline fuse with its commit, and a retry queue? |
 | | [shard-core](shard-core.md) | What does a statement see, whose locks does it follow, and where is that decided? |
 | | [epochs](epochs.md) | What do epochs, a cache of reads and a cheaper outcome row save? |

@@ -107,8 +107,6 @@ With `--users 50000` and all triggers calling, the marketplace's 100,000 orders 
 
 ## Functions that stay with a key
 
-*What this section built is kept as [a patch](variants/bulk-and-far-calls.patch), and is not in the product.*
-
 `SELECT name_of(seller_id) FROM listings` was refused just because `name_of` was proved to stay on one shard. A function that could not be proved ran. Generated code met that in 7 of 3,840 statements.
 
 A test for the key at the top of each such body would have made all their statements into ones that may call. Instead a statement that is refused is planned again, with a call in place of each use. A dead `CASE` branch keeps the original, so PostgreSQL still resolves the result's type. The first version missed a column's default, which then ran on the wrong shard and stored NULL. Tables with such defaults are left out.

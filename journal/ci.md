@@ -115,5 +115,14 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, with guessed weights and fewer marks | shared, load 200 | 27 min | 22,500 | `TestSortsTogetherLeaveTheReserve`, `TestDamagedMemberCopiesAnew` |
 | Gate, with copies | shared, load 160 | 19 min, warm cache | 14,700 | `TestDamagedMemberCopiesAnew`, for a standby that the test before had left unready |
 | Gate, 18592045, a fresh clone with dependencies compiled | idle | 10 min 43 s | 13,600 | `TestLayoutIsThatOfTheLinkVersion` and `TestADumpThatBeginsDuringAConcurrentDrop`, both outdated by changes to the code |
+| Gate, cbcc37c5, the same | for 6 minutes, loads of the deep tier had 10 of the processors too | 15 min 42 s | 19,400 | none |
+| Deep, only its four heavy loads | 10 processors, shared with that gate | 9 min | 2,200 | none |
+| Deep, most searches and old releases; stopped for lack of time | 10 processors of a busy machine | 16 min | 7,900 | none of those that ended |
+| Gate, 078440bd, with dependencies compiled | idle, and slow | 16 min 43 s | 20,800 | `TestASplitAtTheEndOfAGlobalKeysBuild`, by [a race of its own](tests-that-failed-by-chance.md) |
+| Gate, 880a7a56, the same | the same | 17 min 53 s | 22,700 | `TestARowMovesBackWhileASplitHasLeftItsCopy`, with 40001 "the schema has changed". It allows one second for retries, and shared its lane. That this was the cause is a guess; it is now marked as timed. |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
+
+The fourth run had nearly the same code as the third, yet every package took 15 to 70% more processor time, even those that only compute. The overlap explains a part at most. The likely cause is the virtual machine's host, which was not checked. So 12 minutes is not yet assured.
+
+The deep tier has not yet run whole in this form. Its first weights, many of them guesses, plan 11 minutes, and the part that ran took over half as much again.

@@ -69,3 +69,27 @@ A first search ran two clusters side by side, in steps of 20 s. The cells are mu
 | 55ffa9f | 22,900 | 8,000: 328; 9,000: 59; 10,000: 61; 11,000: 112 |
 
 So Citus got no `commit_delay`, though that had made its 8-shard transfers 20% faster. I chose the [final runs'](../docs/benchmarks.md) rates from this table, which was a mistake: alone, on another host, Citus was 30% faster and held every one. The ten-minute run at 10,000 is in [ten-minutes](ten-minutes.md).
+
+## What the fixes of level 8 cost
+
+They add heartbeats to every link, a cluster's tag to every id and a timestamp to every batch. The ticket sale ran on 8 shards of three on ten cores, with 2 gateways, 2,500 sessions, one export, `--scale 0.04` and 12,000 statements a second for 40 s. The two builds took turns on an otherwise idle virtual machine.
+
+| | 90aa9339 | efa0efd5 |
+| --- | --- | --- |
+| Multi-shard p99, ms | 69; 64; 87 | 43; 82; 50.2 |
+| Single-shard p99, ms | 30; 28; 39 | 20; 36; 23 |
+| Server µs a statement | 624; 616; 640 | 591; 631; 601 |
+| Seconds that the machine waited for its host | 0.5; 11; 34 | 0.5; 13; 0.4 |
+
+No cost shows, and no gain either: the old build met the busier host. Only one run of the six held 50 ms, so 12,000 is at the edge on this machine.
+
+The same ran at 10,000 a second for 60 s, with a gateway killed at 20 s and a primary at 40 s. Every answer and invariant checked out in all six runs, nothing was refused, and a new primary served after 0.4 to 0.7 s.
+
+| | 90aa9339 | 880a7a56 |
+| --- | --- | --- |
+| Multi-shard p99, ms | 438; 152; 303 | 319; 705; 369 |
+| Single-shard p99, ms | 152; 52; 105 | 97; 258; 131 |
+| Server µs a statement | 622; 624; 635 | 636; 664; 643 |
+| Seconds that the machine waited for its host | 0.4; 0.4; 1.4 | 0.4; 22; 0.4 |
+
+The gateway's death costs more than the primary's: 0.7 to 2 s worth of late transactions against 0.2 to 0.4, mostly in admission and links. Nearly all late ones were on the gateway that was left. Here the new build took about 2% more processor time in its two undisturbed runs.

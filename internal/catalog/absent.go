@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -20,6 +21,10 @@ func (a AbsentTables) with(other AbsentTables) AbsentTables {
 	return AbsentTables(strings.Join(slices.Compact(names), ""))
 }
 
+func (a AbsentTables) names() iter.Seq[string] {
+	return strings.FieldsFuncSeq(string(a), func(r rune) bool { return r == 0 })
+}
+
 // absent returns t if it can only be a temporary table.
 func (c *Catalog) absent(t routine.Table) AbsentTables {
 	if t.Schema == "pg_temp" || t.Schema == "" && !t.Defined && !isSystemTable(t) && c.bareNamed[t.Name.Name] == nil {
@@ -30,7 +35,7 @@ func (c *Catalog) absent(t routine.Table) AbsentTables {
 
 // TemporaryAmong names one of the transaction's temporary tables that is in the set, or returns "".
 func (c *Catalog) TemporaryAmong(absent AbsentTables) string {
-	for name := range strings.SplitSeq(string(absent), "\x00") {
+	for name := range absent.names() {
 		if c.IsTemporary("", name) {
 			return name
 		}
@@ -41,4 +46,12 @@ func (c *Catalog) TemporaryAmong(absent AbsentTables) string {
 // callsForAbsent reports whether f is a trigger that makes calls for such tables, since only shard 0 would have them.
 func (c *Catalog) callsForAbsent(f *Function) bool {
 	return c.firesWhereItCanCall(f) && slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Distributed })
+}
+
+func (c *Catalog) mayMissTemporary(f *Function) bool { return f.Absent != "" && c.callsForAbsent(f) }
+
+// WithoutIdleCalls returns some effects without their Calls, if those are only for temporary tables that the transaction lacks.
+func (c *Catalog) WithoutIdleCalls(e Effects) Effects {
+	e.Calls = e.Calls && (e.CallsAlways || c.TemporaryAmong(e.Awaits) != "")
+	return e
 }

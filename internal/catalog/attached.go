@@ -99,6 +99,9 @@ func (c *Catalog) useExpressions(u *Usage, code *routine.Code, view bool) {
 	for _, f := range c.unnamedCalls(code) {
 		if view || !f.Builtin() || f.Reach != ShardZero || f.Writes {
 			u.call(f)
+		} else if f.Session {
+			u.Add(asksSession)
+			u.Position = u.Position || f.Effects.Position
 		}
 	}
 }
@@ -115,6 +118,9 @@ func (c *Catalog) useFunctions(u *Usage, functions []uint32) {
 func (c *Catalog) useWritten(u *Usage, r *Relation, kinds Write) {
 	if r.Rules {
 		u.Add(anything)
+	}
+	if r.Cues.Turn&kinds != 0 { // shards are told the batch with the time
+		u.Add(Effects{Clock: true, Turns: true})
 	}
 	c.useFunctions(u, r.Computes)
 	c.useExpressions(u, r.checks, false)

@@ -31,10 +31,7 @@ func (c *Catalog) addCalls() bool {
 		first = needy
 	}
 	for _, f := range first {
-		own, test := f.code, c.homeTest(f)
-		if c.chooseCalls(f, c.homeOf(f)); test != "" && c.usage(f.code, f, nil).Reach == Anywhere {
-			f.code, f.atHome = own, test
-		}
+		c.chooseBodies(f)
 	}
 	return len(first) > 0
 }
@@ -56,14 +53,11 @@ func (c *Catalog) needsCalls(f *Function) bool {
 	if !c.spread || f.chosen || !f.mayCall() {
 		return false
 	}
-	return c.needsCallsAtHome(f) || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return c.leavesItsRow(r, f) })
+	return c.needsCallsAtHome(f) || c.mayMissTemporary(f) || c.firesAwayFromRow(f)
 }
 
 func (c *Catalog) needsCallsAtHome(f *Function) bool {
-	if f.Absent != "" && c.callsForAbsent(f) {
-		return true
-	}
-	if c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) {
+	if c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) || c.overtakesCheck(f, f.Footprint) {
 		return true
 	}
 	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
@@ -176,7 +170,7 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 	duplicates, _ := c.handlesDuplicates(site, u.Footprint)
 	crossings, _ := c.awaitsCrossings(site, u.Footprint)
 	switch {
-	case duplicates != "" || crossings != "" || c.overtakesAction(f, u.Footprint): // the gateway checks these keys when a statement ends
+	case duplicates != "" || crossings != "" || c.overtakesAction(f, u.Footprint) || c.overtakesCheck(f, u.Footprint): // the gateway checks these keys when a statement ends
 		return false
 	case u.CallsSteadily && f.Volatility == Volatile: // and gives each statement its snapshot
 		return false
@@ -222,6 +216,9 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 			}
 		}
 	}
+	if f.awaited != "" {
+		u.Absent, u.Awaits = "", u.Awaits.with(f.awaited)
+	}
 	if u.Calls && u.SetsConstraints {
 		u.unfit = "runs SET CONSTRAINTS, and uses rows of other shards"
 	}
@@ -229,12 +226,23 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 
 func callingEffects(f *Function, far Usage) Effects {
 	return Effects{
-		Calls: true, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
+		Calls: true, CallsAlways: !f.onlyAwaits, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
 		Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
 		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
 		CallsAnything: far.AnyTable || far.CallsAnything,
 	}
 }
+
+// AsCall returns what a function amounts to for a statement that has the gateway run it.
+func (c *Catalog) AsCall(f *Function) *Function {
+	far, called := Usage{Effects: f.Effects, Footprint: f.Footprint}, *f
+	called.Reach, called.Effects, called.Footprint = Anywhere, callingEffects(f, far), c.calledFootprint(far)
+	called.Code, called.Rereads = true, f.Rereads
+	return &called
+}
+
+// ReturnsVoid reports whether f has no result.
+func (f *Function) ReturnsVoid() bool { return f.Result == voidOID }
 
 func (c *Catalog) calledFootprint(far Usage) Footprint {
 	called := Footprint{}
@@ -280,7 +288,7 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
 	}
 	code := f.layout().With(routine.Calling{
-		AtHome: f.atHome, Announced: announced, Deferrable: slices.ContainsFunc(c.fired()[f.OID], f.defersOn),
+		AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
@@ -360,13 +368,14 @@ func newBlock(source string) *Function {
 
 // restart forgets all that has been derived of f, but for its calls.
 func (f *Function) restart(underived *Function) {
-	chosen, calls, code, atHome := f.chosen, f.calls, f.code, f.atHome
+	chosen, calls, code, bodies := f.chosen, f.calls, f.code, f.twoBodies
 	*f = *underived
-	f.chosen, f.calls, f.code, f.atHome = chosen, calls, code, atHome
+	f.chosen, f.calls, f.code, f.twoBodies = chosen, calls, code, bodies
 }
 
 // Cues are the writes at whose rows a table's hidden triggers wait for their turn, before and after the rows are written.
-type Cues struct{ Before, After Write }
+// Turn has those that queue a turn for their deferred triggers and checks.
+type Cues struct{ Before, After, Turn Write }
 
 // CallsRowByRow reports whether any of these tables has a trigger that calls, and that must fire in the order of its rows.
 func (c *Catalog) CallsRowByRow(tables []uint32) bool {
@@ -374,24 +383,6 @@ func (c *Catalog) CallsRowByRow(tables []uint32) bool {
 		f := c.functionByOID[t.Function]
 		return f != nil && f.Calls && !t.Deferrable
 	})
-}
-
-// DefersWritesOfKeys reports whether a deferrable trigger may write a table that has a deferrable key, or that one refers to.
-func (c *Catalog) DefersWritesOfKeys() bool {
-	var written Footprint
-	for _, f := range c.functions {
-		if f.Trigger && slices.ContainsFunc(c.fired()[f.OID], f.defersOn) {
-			written.Add(f.Footprint)
-		}
-	}
-	writes := func(oid uint32) bool { return written[oid]&(Writes|CallWrites) != 0 }
-	return written != nil && slices.ContainsFunc(c.relations, func(r *Relation) bool {
-		return writes(r.OID) && r.Deferrable || slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Deferrable && writes(k.Parent) })
-	})
-}
-
-func (f *Function) defersOn(r *Relation) bool {
-	return slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.Deferrable })
 }
 
 // FiresBeforeInsert reports whether any of them has such a trigger, which may call or skip its row.
@@ -414,8 +405,9 @@ func (c *Catalog) WantedCues(r *Relation) Cues {
 	}
 	if root != r && r.Spread() && !r.Partitioned { // the gateway counts the rows of an insert, whichever partitions they go to
 		all := c.partitionCues(root)
-		cues = Cues{cues.Before | all.Before&Insert, cues.After | all.After&Insert}
+		cues = Cues{Before: cues.Before | all.Before&Insert, After: cues.After | all.After&Insert}
 	}
+	cues.Turn = c.turns()[r.OID]
 	return cues
 }
 
@@ -423,14 +415,14 @@ func (c *Catalog) partitionCues(r *Relation) Cues {
 	cues := c.ownCues(r)
 	for _, oid := range r.heirs {
 		its := c.partitionCues(c.relationByOID[oid])
-		cues = Cues{cues.Before | its.Before, cues.After | its.After}
+		cues = Cues{Before: cues.Before | its.Before, After: cues.After | its.After}
 	}
 	return cues
 }
 
 func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
-		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !t.Deferrable && !r.actsBefore(t) || r.Partitioned {
+		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !r.actsBefore(t) || r.Partitioned {
 			continue
 		}
 		if cues.After |= t.On &^ Truncate; t.Before {

@@ -94,9 +94,10 @@ type Catalog struct {
 	operatorNamed map[string][]Operator
 	tableKeys     map[string]TableKey
 	crossings     map[string]*Crossing
-	// fields and fired are made when first needed; see indexFields and indexTriggers.
+	// fields, fired and turns are made when first needed; see indexFields, indexTriggers and wantedTurns.
 	fields func() map[string][]uint32
 	fired  func() map[uint32][]*Relation
+	turns  func() map[uint32]Write
 	// spread says that some table is distributed or a reference table.
 	spread bool
 	// objects are the decoded rows of sluice.objects, which later versions share.
@@ -185,7 +186,7 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 	for _, r := range contents.Roles {
 		c.roles[r.Name], c.roleByOID[r.OID] = r, r
 	}
-	c.fields, c.fired = sync.OnceValue(c.indexFields), sync.OnceValue(c.indexTriggers)
+	c.fields, c.fired, c.turns = sync.OnceValue(c.indexFields), sync.OnceValue(c.indexTriggers), sync.OnceValue(c.wantedTurns)
 	c.markCaseless()
 	c.derive()
 	return c

@@ -27,6 +27,8 @@ type Crossing struct {
 	// Overtaking covers the children that Early does not. Overtaken says that the key has one, or its partitions' keys do.
 	Overtaking *Overtaking
 	Overtaken  bool
+	// Declared is the key under which its parents are noted: itself, or the one that it inherits as a partition's.
+	Declared *Crossing
 	// Inner says that shards check the key themselves. Only the children of its Overtaking concern the gateway.
 	Inner bool
 	// Guards and Links are of other tables, whose triggers are made with this key's. Guards has the Inner keys that its action may reach late.
@@ -264,7 +266,7 @@ func (c *Catalog) DefersKeys(relations []uint32) bool {
 	deferrable := func(x *Crossing) bool { return x.Deferrable }
 	return c.Deferrable && slices.ContainsFunc(relations, func(oid uint32) bool {
 		r := c.relationByOID[oid]
-		return r != nil && (slices.ContainsFunc(r.refers, deferrable) || slices.ContainsFunc(r.referred, deferrable) ||
+		return r != nil && (r.Cues.Turn != 0 || slices.ContainsFunc(r.refers, deferrable) || slices.ContainsFunc(r.referred, deferrable) ||
 			slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Deferrable }) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Deferrable }))
 	})
 }

@@ -36,6 +36,8 @@ type Effects struct {
 	Asks routine.SettingNames
 	// Absent are the tables that it names outside its calls, and that do not exist.
 	Absent AbsentTables
+	// Awaits are such tables that a trigger calls for while they exist. Unless CallsAlways, it makes no other Calls.
+	Awaits AbsentTables
 	// Draws says that it may call nextval or setval, and Recalls currval or lastval.
 	Draws, Recalls bool
 	// Resets says that it may call setval.
@@ -69,11 +71,13 @@ type Effects struct {
 	// SetsConstraints says that it may run SET CONSTRAINTS.
 	SetsConstraints bool
 	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
-	Calls, CallsSteadily bool
+	Calls, CallsSteadily, CallsAlways bool
 	// CallsAnything says that the text of some call is known only at run time.
 	CallsAnything bool
 	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
 	Defers, CallsDefer bool
+	// Turns says that it may leave a trigger or a check that must wait for its turn among those of other shards.
+	Turns bool
 }
 
 // Add widens e to cover other too.
@@ -91,6 +95,7 @@ func (e *Effects) Add(other Effects) {
 	e.Role = e.Role || other.Role
 	e.Asks = e.Asks.With(other.Asks)
 	e.Absent = e.Absent.with(other.Absent)
+	e.Awaits = e.Awaits.with(other.Awaits)
 	e.Draws = e.Draws || other.Draws
 	e.Resets = e.Resets || other.Resets
 	e.Recalls = e.Recalls || other.Recalls
@@ -111,10 +116,12 @@ func (e *Effects) Add(other Effects) {
 	e.SetsRole = e.SetsRole || other.SetsRole
 	e.SetsConstraints = e.SetsConstraints || other.SetsConstraints
 	e.Calls = e.Calls || other.Calls
+	e.CallsAlways = e.CallsAlways || other.CallsAlways
 	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
 	e.CallsAnything = e.CallsAnything || other.CallsAnything
 	e.Defers = e.Defers || other.Defers
 	e.CallsDefer = e.CallsDefer || other.CallsDefer
+	e.Turns = e.Turns || other.Turns
 }
 
 // WritesRows reports whether code with these effects and that footprint may change rows.

@@ -110,8 +110,7 @@ type Function struct {
 	layout func() *routine.Layout
 	calls  map[int]routine.Bound
 	chosen bool
-	// atHome, if set, is the condition under which a trigger makes none of its calls.
-	atHome string
+	twoBodies
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
 	wanted                              string
 	guarded, numbersObjects, looksUpIDs bool

@@ -25,7 +25,7 @@ var reasons = map[string]string{
 	"backend_trigger_depth":      "it is pg_trigger_depth",
 	"allow_calls":                "it checks the token in the expression that allows them",
 	"end_calls":                  "it checks the token likewise",
-	"await_event":                "it can only have the caller's own deferred trigger wait for its turn",
+	"deferred_keys":              "it tells only which of the caller's own checks are deferred",
 	"attend":                     "the node has orders only for a backend that it has sent there",
 	"admit_row":                  "it can only change the order of the triggers of the caller's own statement",
 	"is_further_copy":            "it reads only a table's placement, and can only have the caller's own trigger wait for its turn",

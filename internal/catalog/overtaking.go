@@ -27,11 +27,14 @@ func (c *Catalog) deriveOvertaking(crossings []*Crossing) (all []*Crossing) {
 			all = append(all, x.Guards...)
 		}
 	}
+	byOID := map[uint32]*Crossing{}
 	for _, x := range all {
-		if x.Overtaking != nil {
-			table, k := c.Declared(x.From.Table, x.ForeignKey)
-			cmp.Or(table.CrossingOf(k.Name), x).Overtaken = true
-		}
+		byOID[x.OID] = x
+	}
+	for _, x := range all {
+		_, k := c.Declared(x.From.Table, x.ForeignKey)
+		x.Declared = cmp.Or(byOID[k.OID], x)
+		x.Declared.Overtaken = x.Declared.Overtaken || x.Overtaking != nil
 	}
 	c.deriveLinks(all)
 	for _, x := range slices.Backward(all) {
@@ -78,13 +81,31 @@ func (c *Catalog) guardsBelow(x *Crossing, known []*Crossing) (guards []*Crossin
 				continue
 			}
 			guard := newCrossing(child, parent, k)
-			if guard.Inner, guard.Overtaking = true, c.overtakingOf(guard, x); guard.Overtaking != nil {
-				guards, parent.traced = append(guards, guard), true
+			guard.Inner, guard.Overtaking = true, c.overtakingOf(guard, x)
+			parts := c.partitionGuards(guard, x)
+			if guard.Overtaking != nil || parts != nil {
+				guards, parent.traced = append(append(guards, guard), parts...), true
 			}
 		}
 	}
 	slices.SortFunc(guards, func(a, b *Crossing) int { return cmp.Compare(a.OID, b.OID) })
 	return guards
+}
+
+// partitionGuards returns the keys that the partitions of a guard's table inherit, if a cascade may take their rows too early.
+func (c *Catalog) partitionGuards(guard, through *Crossing) (parts []*Crossing) {
+	for _, r := range c.leaves(guard.From.Table) {
+		for _, k := range r.ForeignKeys {
+			if _, whole := c.Declared(r, k); !k.Inherited || whole.OID != guard.OID {
+				continue
+			}
+			part := newCrossing(r, guard.To.Table, k)
+			if part.Inner, part.Overtaking = true, c.overtakingOf(part, through); part.Overtaking != nil {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
 }
 
 // overtakingOf returns nil if no deletion that comes to the check of x through a key across shards can set off such a cascade by another way.

@@ -4,7 +4,7 @@ import "github.com/sluicedb/sluice/internal/catalog/routine"
 
 // A call's query runs to its end, where PostgreSQL would go only as far as a loop or cursor has fetched.
 
-// pacedCalls returns the calls in which f could tell the difference, if their queries have volatile functions.
+// pacedCalls returns the calls in which f could tell the difference, if their queries have volatile functions or lock rows.
 func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 	paced, sites := map[int]routine.Want{}, f.layout().Sites
 	for i := range f.calls {
@@ -13,9 +13,14 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 		isResult := f.Language == "sql" && f.ReturnsSet && i == len(sites)-1
 		s.Leaves = s.Leaves || isResult
 		switch {
-		case s.Opens && (f.ReturnsCursor || c.seesQueryRun(f, s, sites)):
+		case s.Opens && (f.ReturnsCursor || !f.whole.Fetches() && c.seesQueryRun(f, s, sites)):
+			paced[i] = routine.WantHandedOn
+		case s.Opens && c.seesQueryRun(f, s, sites):
 			paced[i] = routine.WantCursor
 		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
+			if s.Code.LocksRows && (s.Opens && f.whole.Fetches() || s.Loops && s.Leaves) {
+				paced[i] = routine.WantLocks
+			}
 		case isResult:
 			paced[i] = routine.WantEach
 		case s.OfCursor && f.Volatility != Volatile:

@@ -92,6 +92,11 @@ func (c *Catalog) indexTriggers() map[uint32][]*Relation {
 	return index
 }
 
+// TriggersRowHas reports whether f is the function of a trigger whose rows have a column. The empty name stands for any.
+func (c *Catalog) TriggersRowHas(f *Function, column string) bool {
+	return f != nil && slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return column == "" || r.ColumnIndex(column) >= 0 })
+}
+
 func isTriggerRow(name string) bool { return name == "new" || name == "old" }
 
 // maxLikes ends a cycle of variables that have each other's types.

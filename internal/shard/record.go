@@ -74,6 +74,10 @@ func (n *node) enrol(ctx context.Context, server *postgres.Server, home *home, s
 			}
 			self.Incarnation = last.Incarnation + 1
 			*last = self
+			// Meta nodes that have lost their records count terms from zero, and each must lie beyond the data's timeline.
+			if self.Incarnation == 1 && shard.Served == 0 && shard.Origin.Stage == "" {
+				shard.Term = max(shard.Term, server.NewestTimeline())
+			}
 			if led = shard.Primary == n.Name; led {
 				shard.Primary = ""
 			}

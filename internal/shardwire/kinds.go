@@ -132,6 +132,8 @@ const (
 	Traceless Care = 1 << iota
 	// Sifted keeps away from the rows of other shards' keys, which a split leaves for a while.
 	Sifted
+	// Flat runs code that is all known, and has no handler. So that begins no subtransaction.
+	Flat
 )
 
 // Has reports whether c has all of other.

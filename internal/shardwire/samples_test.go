@@ -20,7 +20,7 @@ var highest = map[reflect.Type]uint64{
 	reflect.TypeFor[Addition](): uint64(Owed),
 	reflect.TypeFor[Proof]():    uint64(Shallow), reflect.TypeFor[Sight](): uint64(Advises), reflect.TypeFor[Code](): uint64(NoCode),
 	reflect.TypeFor[Grip](): uint64(Pinned), reflect.TypeFor[Waits](): uint64(Skips | Probes | Settles | Nests | Undoes),
-	reflect.TypeFor[Sequences](): uint64(Draws | Recalls | Forgets), reflect.TypeFor[Care](): uint64(Traceless | Sifted),
+	reflect.TypeFor[Sequences](): uint64(Draws | Recalls | Forgets), reflect.TypeFor[Care](): uint64(Traceless | Sifted | Flat),
 }
 
 // samples returns pointers to messages like this one. Each field is set in some, and any two fields differ in some.

@@ -10,7 +10,7 @@ Found by a model comparing clients' SQL with PostgreSQL.
 
 **Not built.** Giving every absent name the reach of shard 0 is shorter. It would refuse a migration that makes a reference table's trigger before the table that the trigger names.
 
-**Cost.** Such a trigger takes a call for each row, also when no temporary table exists. The names of `WITH` queries and aliases are left out, or ordinary triggers would pay that too.
+**Cost.** While the table exists, such a trigger takes a call for each row. At first it [always did](absent-table-slows-trigger.md). The names of `WITH` queries and aliases are left out, or ordinary triggers would pay that too.
 
 **Test.** `temporary_in_code.sql` in `test/sql`.
 

@@ -10,4 +10,4 @@ Found by a model testing stored code across shards.
 
 **Test.** The end of `test/sql/testdata/calling_order.sql`.
 
-**Cost and what is left.** One more round trip in those commits. Keys are then checked after all triggers, so a row whose parent only a later trigger inserts is accepted, where PostgreSQL gives 23503. A trigger in a schema that is closed to the role fires as before.
+**Cost and what is left.** One more round trip in those commits. Keys were then checked after all triggers, until they got [turns](../deferred-turns.md). A trigger in a schema that is closed to the role fires as before.

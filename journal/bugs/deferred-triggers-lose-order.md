@@ -1,5 +1,7 @@
 # Deferred triggers lost their order in a large transaction
 
+*These notes have given way to [turns](../deferred-turns.md).*
+
 Found by models that checked the manual's promises. The [first fix](calls-gave-other-answers.md#the-order-of-deferred-triggers) left it, and said so.
 
 **How it showed.** After about 1,000 rows on a shard, the deferred triggers of later statements fired shard after shard.

@@ -1,6 +1,6 @@
 # Readers that stall while the spill space is short get 53400
 
-**This bug is open**, for more than 8 such readers on a gateway. It loses nothing and answers nothing wrongly.
+**This bug is open**, for more than 8 such readers on a gateway, or its [share of 16](stalled-readers-stop-exports.md). It loses nothing and answers nothing wrongly.
 
 **Found by** a model comparing the manual with the brief, which lets overload touch only new transactions.
 

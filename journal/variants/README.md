@@ -43,6 +43,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [bindings-in-the-planner](bindings-in-the-planner.patch) | 7a504bc | None; see [a view's bindings](../bugs/refresh-binds-others-function.md) |
 | [added-columns-repaired](added-columns-repaired.patch), which wrongly refuses a new identity column | 10afeae | None; see [commands](../commands.md) |
 | [cursor-on-one-shard](cursor-on-one-shard.patch) | 90aa9339 | None; see [cursor-function-stays-stale](../bugs/cursor-function-stays-stale.md) |
+| [late-cursor-locks](late-cursor-locks.patch), which can return another schema's rows | 90aa9339 | None; see [cursor-in-code-locks-all-rows](../bugs/cursor-in-code-locks-all-rows.md) |
 | [cursors-on-branches](cursors-on-branches.patch), which gives wrong answers | 72b35b9 | None; see [cursor-mixes-settings](../bugs/cursor-mixes-settings.md) |
 
 [time-input.sql](time-input.sql) is a script and no patch. Its figures are in [conversions](../conversions.md).

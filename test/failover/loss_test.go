@@ -111,3 +111,32 @@ func TestClusterWaitsWhenTheMetaNodesHaveLostTheirRecords(t *testing.T) {
 	c.Heal(t)
 	c.Session(t, 0).Want("100", "SELECT count(*) FROM kept")
 }
+
+// The stored ticks stand for a cluster's age.
+func TestOldClusterTakesWritesAfterTheMetaNodesLoss(t *testing.T) {
+	const seconds = 1_000_000
+	for name, age := range map[string]string{
+		"watermark": "UPDATE sluice.retention SET watermark = %d",
+		"feed":      "UPDATE sluice.feed_head SET tick = %d * 1e6",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+			c.Session(t, 0).Run("CREATE TABLE kept (id int)")
+			primary := c.Primary(t, 0)
+			testcluster.Dial(t, c.SocketDSN(primary)).Run(age, seconds)
+			testcluster.Check(t, c.Down())
+			for _, name := range []string{"meta-a", "meta-b", "meta-c"} {
+				testcluster.Check(t, os.RemoveAll(c.NodeDir(name)))
+			}
+			_, _ = command(t, c, "up") // which says that it waits
+			acceptLoss(t, c, "meta")
+			c.Heal(t)
+			c.Session(t, 0).Run("INSERT INTO kept VALUES (1)")
+			testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Want("t", "SELECT max(tick) > %d * 1e6 FROM sluice.outcomes", seconds)
+			log, err := os.ReadFile(c.LogFile(primary.Name))
+			if testcluster.Check(t, err); strings.Contains(string(log), "is not beyond the data's timeline") {
+				t.Error("the terms began below the data's timeline")
+			}
+		})
+	}
+}

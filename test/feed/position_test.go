@@ -116,3 +116,19 @@ func TestDebeziumsStart(t *testing.T) {
 	}
 	wantEachRowOnce(s, copier, at)
 }
+
+func TestAPositionOutlastsALockOnAnotherTable(t *testing.T) {
+	published(t).Run(createSlot)
+	for _, locking := range []string{"TRUNCATE other", "ALTER TABLE other ALTER n TYPE bigint", "DROP TABLE other", "BEGIN; LOCK other; COMMIT"} {
+		t.Run(locking, func(t *testing.T) {
+			s, copier := cluster.Session(t, 0), cluster.Session(t, 1)
+			s.RunEach("DELETE FROM t", "CREATE TABLE IF NOT EXISTS other (n int)")
+			insert(s, 1, 10, 1)
+			copier.Run("BEGIN; SELECT count(*) FROM t")
+			before := s.Run("SELECT pg_current_wal_lsn()")
+			s.Run(locking)
+			insert(s, 11, 30, 1)
+			copier.Want(before, "SELECT pg_current_wal_lsn()")
+		})
+	}
+}

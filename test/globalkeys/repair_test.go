@@ -42,6 +42,9 @@ func TestReindexMakesAKeysEntriesAnew(t *testing.T) {
 	s.audit()
 }
 
+// Its statements have one second for their retries.
+//
+//test:timed
 func TestARowMovesBackWhileASplitHasLeftItsCopy(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 1, Splits: 1})
 	s.RunEach("CREATE TABLE teams (n int, id int PRIMARY KEY); CREATE TABLE tasks (team int, id int, PRIMARY KEY (team, id))",

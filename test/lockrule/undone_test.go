@@ -64,3 +64,19 @@ func TestALockThatIsGoneFollowsHoldersThatChangedNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestCodeThatLocksRunsAsItWasWritten(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	holder, taker := c.Session(t, 0), c.Session(t, 0)
+	holder.RunEach("CREATE TABLE sales (show int); CREATE TABLE holds (show int)", "SELECT create_distributed_table('sales', 'show')",
+		"CREATE FUNCTION undone() RETURNS void LANGUAGE plpgsql AS $$BEGIN LOCK holds; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END$$",
+		`CREATE FUNCTION namesakes() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; truncate boolean;
+			BEGIN LOCK holds; DECLARE m int; lock text; BEGIN TRUNCATE holds; RETURN 1; END; END$$`)
+
+	// A backend keeps the spelling of a function's name from its first call.
+	holder.RunEach("BEGIN; SELECT FROM holds", "INSERT INTO sales SELECT min(g) FROM generate_series(1, 50) g WHERE sluice.shard_of(g) = 1")
+	taker.RunEach("SET quote_all_identifiers = on", "BEGIN; SELECT undone(); SELECT count(*) FROM sales; COMMIT")
+	holder.Fails(restart, "COMMIT")
+
+	holder.Want("1", "SELECT namesakes()")
+}

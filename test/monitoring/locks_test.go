@@ -89,6 +89,30 @@ func TestASessionFindsItsOwnLocks(t *testing.T) {
 	me.Want("f f", "SELECT concat_ws(' ', holds(77), holds(78))")
 }
 
+func TestPoliciesChecksAndConditionsGetTheSessionsPID(t *testing.T) {
+	for name, spread := range map[string][]string{"whole": nil, "spread": {"guarded", "checked", "marked"}} {
+		t.Run(name, func(t *testing.T) {
+			s := cluster.Session(t, 0)
+			s.Run(`DROP TABLE IF EXISTS guarded, checked, marked;
+				CREATE TABLE guarded (id int, pid int); CREATE TABLE checked (id int, pid int); CREATE TABLE marked (id int, pid int)`)
+			for _, table := range spread {
+				s.Run("SELECT create_distributed_table('%s', 'id')", table)
+			}
+			const fill = "INSERT INTO %s SELECT g, %d FROM generate_series(1, 20) g"
+			s.Run(fill, "guarded", pid(s))
+			s.Run(`CREATE POLICY mine ON guarded USING (pid = pg_backend_pid()); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+				ALTER TABLE checked ADD CHECK (pid = pg_backend_pid());
+				CREATE OR REPLACE FUNCTION drop_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+				CREATE TRIGGER strangers BEFORE INSERT ON marked FOR EACH ROW WHEN (NEW.pid <> pg_backend_pid()) EXECUTE FUNCTION drop_row()`)
+			s.Want("20", "SELECT count(*) FROM guarded")
+			cluster.Session(t, 1).Want("0", "SELECT count(*) FROM guarded")
+			s.Run(fill, "marked", pid(s))
+			s.Want("20", "SELECT count(*) FROM marked")
+			s.Run(fill, "checked", pid(s))
+		})
+	}
+}
+
 func TestRolesSeeAndSignalOnlyWhatIsTheirs(t *testing.T) {
 	admin := cluster.Session(t, 0)
 	admin.Run(`DROP ROLE IF EXISTS lead, clerk, guest; CREATE ROLE clerk LOGIN PASSWORD 'p'; CREATE ROLE guest LOGIN PASSWORD 'p';

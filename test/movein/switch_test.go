@@ -170,3 +170,14 @@ func TestRightsOnTemporaryObjectsEndNoImport(t *testing.T) {
 	old.Run("REVOKE ALL ON scratch FROM app")
 	old.Fails("25006", "GRANT SELECT ON scratch, t TO app", "GRANT SELECT (id) ON t TO app", "GRANT CREATE ON SCHEMA public TO app")
 }
+
+// The last release stored such functions as they were written, so its import has no excuse for what an upgrade adds.
+func TestFunctionsThatLockPassAfterAnUpgrade(t *testing.T) {
+	m, _, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION in_sql() RETURNS void LANGUAGE sql AS 'TRUNCATE t';
+		CREATE FUNCTION in_plpgsql() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK t; TRUNCATE t; END'`, "")
+	m.pause()
+	cluster.Run(`UPDATE sluice_import.state SET script = (script::jsonb #- '{Built,function public.in_sql()}' #- '{Built,function public.in_plpgsql()}')::json`)
+	m.must("--switch")
+	cluster.Run("CREATE OR REPLACE FUNCTION in_sql() RETURNS void LANGUAGE sql AS 'LOCK t'")
+	m.fails("--back", "public.in_sql() has another definition")
+}

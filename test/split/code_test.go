@@ -56,6 +56,7 @@ func TestASplitAtTheEndOfAGlobalKeysBuild(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})
 	s, holder, writer, second := c.Session(t, 0), behind(t, c, 1), behind(t, c, 1), behind(t, c, 1)
 	s.RunEach("CREATE TABLE t (k int, code int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT g, g FROM generate_series(1, 50) g")
+	holder.Await("t", "SELECT count(*) > 0 FROM public.t") // a participant commits after the client has heard
 	holder.Run("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM public.t FOR UPDATE")
 	built := begin(func() (string, error) { return s.Try("CREATE UNIQUE INDEX CONCURRENTLY once ON t (code)") })
 	awaitWait(second, built, "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")

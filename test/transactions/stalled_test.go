@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -34,6 +35,27 @@ func TestStalledReadersHoldBackNobody(t *testing.T) {
 			t.Errorf("a reader got %v, %v", tag, err)
 		}
 	}
+}
+
+// Their 32 readers are as many as the shard has long transfers.
+func TestStalledReadersOfManyGatewaysLeaveRoomForExports(t *testing.T) {
+	const gateways, fewRows = 4, 5000
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: gateways, GatewayFlags: []string{"--buffer-size=1MiB", "--spill-size=32MiB"}})
+	export := func(s testcluster.Session, rows int) *pgconn.ResultReader {
+		return s.PgConn().ExecParams(t.Context(), "SELECT repeat('x', 1000) FROM generate_series(1, $1::int)", [][]byte{fmt.Append(nil, rows)}, nil, nil, nil)
+	}
+	for gateway := range gateways {
+		_, err := export(c.Session(t, gateway), fewRows).Close() // after which it counts as a long transfer
+		testcluster.Check(t, err)
+	}
+	for reader := range 8 * gateways {
+		export(c.Session(t, reader%gateways), stalledRows).NextRow()
+	}
+	other := c.Session(t, 0)
+	testcluster.Eventually(t, "an export beside the stalled ones", func() bool {
+		_, err := export(other, fewRows).Close()
+		return err == nil
+	})
 }
 
 // PostgreSQL keeps the backend, and goes on when the client does.

@@ -34,6 +34,10 @@ const (
 	WantLoop   Want = "loop"
 	WantCursor Want = "cursor"
 	WantEach   Want = "each"
+	// WantLocks is for code that could tell only by the rows' locks.
+	WantLocks Want = "locks"
+	// WantHandedOn is for a cursor that other code fetches from, perhaps with other rights.
+	WantHandedOn Want = "handed on"
 	// WantUnfetched is for a loop that fetches ahead where PostgreSQL's would not. Only volatile code can be given its Pace.
 	WantUnfetched Want = "unfetched"
 )
@@ -52,10 +56,10 @@ type Calling struct {
 	OnCopies bool
 	// Settings are those, besides the search path, that may not be the session's when it calls.
 	Settings []string
+	// fixed, unless nil, has names and values in turn, which stand in for all those.
+	fixed []string
 	// Announced are those of them that only this code changes. It must tell the functions that it calls.
 	Announced []string
-	// Deferrable says that it is the function of such a trigger.
-	Deferrable bool
 	// Results has the SQL of the types that an SQL function's last statement must give, and Set says that it gives all its rows.
 	Results []string
 	Set     bool
@@ -86,9 +90,6 @@ func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 func (l *Layout) With(how Calling) *Code {
 	var edits []edit
 	first := "IF sluice.await_turn() THEN END IF; "
-	if how.Deferrable {
-		first = "IF sluice.await_event(tg_when, tg_op, tg_relid, coalesce(new.ctid, old.ctid)) THEN END IF; " + first
-	}
 	if len(how.Announced) > 0 {
 		list := sqltext.Literal("{" + strings.Join(how.Announced, ",") + "}")
 		first += "IF pg_catalog.set_config('sluice.carried', " + list + ", true) IS NULL THEN END IF; "
@@ -194,8 +195,15 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 	if s.dynamic {
 		statement, values = "("+s.withClientID(s.sql)+")::pg_catalog.text", s.withClientID(s.using)
 	}
-	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s",
-		statement, want, how.Steady, values, bound.declarations(want), settingsSQL(how.Settings))
+	settings := SettingsSQL(how.Settings)
+	if how.fixed != nil {
+		var constants []string
+		for _, text := range how.fixed {
+			constants = append(constants, sqltext.Literal(text))
+		}
+		settings = "ARRAY[" + strings.Join(constants, ", ") + "]"
+	}
+	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s", statement, want, how.Steady, values, bound.declarations(want), settings)
 }
 
 // Arguments returns those of sluice.call for a volatile query whose parameters are some expressions.
@@ -203,8 +211,13 @@ func Arguments(sql string, want Want, parameters, settings []string) string {
 	return new(Site).arguments(want, Bound{sql: sql, variables: parameters}, &Calling{Settings: settings})
 }
 
-// settingsSQL returns the last argument of sluice.call, which has the search path and some other settings.
-func settingsSQL(names []string) string {
+// ArgumentsUnder is Arguments for the rest of an earlier call's query, which must be read under that call's settings.
+func ArgumentsUnder(sql string, want Want, parameters, namesAndValues []string) string {
+	return new(Site).arguments(want, Bound{sql: sql, variables: parameters}, &Calling{fixed: namesAndValues})
+}
+
+// SettingsSQL returns the last argument of sluice.call, which has the search path and some other settings.
+func SettingsSQL(names []string) string {
 	var settings []string
 	for _, name := range append([]string{"search_path"}, names...) {
 		settings = append(settings, fmt.Sprintf("%s, sluice.backend_setting(%[1]s, true)", sqltext.Literal(name)))

@@ -40,8 +40,12 @@ func (g *Guards) writtenLocks(words []Word) {
 	if g.code.language == "sql" {
 		tell = "DO " + sqltext.Literal("BEGIN "+tellSQL+"; END")
 	}
+	declaring := false // a variable may be called lock
 	for i, w := range words {
-		starts := startsStatement(words, i)
+		if w.Is("begin") || w.Is("declare") && (i == 0 || startsStatement(words, i) || words[i-1].Is(">>")) {
+			declaring = w.Is("declare")
+		}
+		starts := !declaring && startsStatement(words, i)
 		if g.code.language == "sql" {
 			starts = i == 0 || words[i-1].Is(";")
 		}

@@ -21,11 +21,21 @@ const (
 )
 
 // queryLoop has the words of such a loop: its first, which may begin a label, FOR, the query's first, LOOP and the semicolon.
-type queryLoop struct{ first, keyword, query, opens, end int }
+type queryLoop struct {
+	first, keyword, query, opens, end int
+	// hidesFound says that a variable has the name of FOUND there.
+	hidesFound bool
+}
 
 // HasLoops reports whether the code has FOR over anything but numbers.
 func (c *Code) HasLoops() bool {
 	return slices.ContainsFunc(c.Flows, func(f Flow) bool { return f.Kind == Loop && f.keyword == "for" })
+}
+
+// Fetches reports whether the code may take rows from a cursor.
+func (c *Code) Fetches() bool {
+	words, _ := Words(c.body)
+	return slices.ContainsFunc(words, func(w Word) bool { return w.Is("fetch") || w.Is("move") })
 }
 
 // MayBeQuery is false for a write, which runs to its end however its rows are fetched.
@@ -58,7 +68,7 @@ func (r siteReader) fetching(l queryLoop, cursor string, pace Pace) []edit {
 		ahead = "sluice.fetches_ahead()"
 	}
 	head, opens, end := span{r.at(l.first).Start, r.at(l.query).Start}, r.at(l.opens), r.at(l.end).Start
-	assign := fmt.Sprintf("EXECUTE sluice.loop_row(%s) INTO %s;", cursor, oneLine(r.text(l.keyword+1, l.query-1)))
+	assign := r.assignment(l, cursor)
 	return []edit{
 		{head.start, head.end, fmt.Sprintf("DECLARE %s pg_catalog.refcursor; %[1]s_began boolean := false; %[1]s_ahead boolean := %s; BEGIN OPEN %[1]s NO SCROLL FOR %[3]s",
 			cursor, ahead, strings.Repeat("\n", strings.Count(r.body[head.start:head.end], "\n")))},
@@ -67,6 +77,15 @@ func (r siteReader) fetching(l queryLoop, cursor string, pace Pace) []edit {
 		{end, end, fmt.Sprintf("; IF NOT %s_began THEN %s END IF; IF sluice.close_loop(%[1]s) THEN END IF; FOR sluice_once IN 1 .. pg_catalog.int4(%[1]s_began) LOOP END LOOP; END",
 			cursor, assign)},
 	}
+}
+
+// assignment gives a loop's targets their row. EXECUTE sets ROW_COUNT, and a loop sets FOUND, which can be put back unless a variable hides it.
+func (r siteReader) assignment(l queryLoop, cursor string) string {
+	targets := oneLine(r.text(l.keyword+1, l.query-1))
+	if !slices.ContainsFunc(r.words, func(w Word) bool { return w.Is("row_count") }) || l.hidesFound {
+		return fmt.Sprintf("EXECUTE sluice.loop_row(%s) INTO %s;", cursor, targets)
+	}
+	return fmt.Sprintf("DECLARE %s_found boolean := found; BEGIN FOR %s IN EXECUTE sluice.loop_row(%[1]s) LOOP END LOOP; found := %[1]s_found; END;", cursor, targets)
 }
 
 // closings closes the cursor wherever the code jumps past its loop's end. An open one would keep DDL from its tables.
@@ -86,7 +105,9 @@ func (r siteReader) closings(l queryLoop, cursor string) (edits []edit) {
 			continue
 		}
 		condition := r.spanOf(i+3, r.find(i, ";"))
-		edits = append(edits, edit{condition.start, condition.start, " CASE WHEN (SELECT "}, edit{condition.end, condition.end, ")::boolean THEN " + closing + " END"})
+		// A subquery would set ROW_COUNT.
+		open, shut := parentheses(Flow{Source: Statement("SELECT " + r.body[condition.start:condition.end])})
+		edits = append(edits, edit{condition.start, condition.start, " CASE WHEN (" + open}, edit{condition.end, condition.end, shut + ")::boolean THEN " + closing + " END"})
 	}
 	return edits
 }

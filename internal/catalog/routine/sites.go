@@ -284,7 +284,7 @@ func (r siteReader) forLoop(i int) int {
 			source = r.value(valueSite, source, "..", "by", "loop") + 1
 		}
 	case r.is(source, "execute") || Statement(r.text(source, loop)) != nil:
-		r.layout.loops = append(r.layout.loops, queryLoop{r.first, i, source, loop, r.find(end, ";")})
+		r.layout.loops = append(r.layout.loops, queryLoop{r.first, i, source, loop, r.find(end, ";"), (&Site{names: r.names}).declared("found") > 1})
 		r.query(Site{Loops: true, Body: len(r.layout.Sites) - earlier, Leaves: r.mayLeave(loop, end), OfCursor: strings.HasSuffix(r.body[:r.at(source).Start], cursorMark)}, source, loop)
 	default:
 		r.useCursor(source, loop, r.spanOf(r.first, r.find(end, ";")), r.text(i+1, i+2))

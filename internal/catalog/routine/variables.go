@@ -29,13 +29,14 @@ type Bound struct {
 type Meaning byte
 
 // A name is no column, a column, or a result's label in ORDER BY or its kin. Or it may be a column of a source that is not known,
-// or be one under some search paths only.
+// or be one under some search paths only. A qualified name may be a column and, as is known only of a trigger's rows, a variable's field too.
 const (
 	NoColumn Meaning = iota
 	Column
 	Label
 	MaybeColumn
 	ByPath
+	ColumnAndField
 )
 
 // Resolver returns the meanings of the names in a statement, which it may change, or nil if it cannot tell them.
@@ -60,8 +61,9 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 	}
 	for _, n := range b.candidates {
 		fields := n.GetColumnRef().GetFields()
-		switch m := meaning(n); {
-		case fields == nil, m == NoColumn, m == MaybeColumn && !l.code.ColumnsWin, m == Column && l.code.VariablesWin && len(fields) == 1:
+		m := meaning(n)
+		switch both := m == Column && len(fields) == 1 || m == ColumnAndField; {
+		case fields == nil, m == NoColumn, m == MaybeColumn && !l.code.ColumnsWin, both && l.code.VariablesWin:
 			b.replace(n)
 		case m == ByPath:
 			if !l.code.VariablesWin {
@@ -70,8 +72,8 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 			b.replace(n)
 		case m == MaybeColumn:
 			return Bound{}, false
-		case m == Column && !l.code.ColumnsWin && len(fields) == 1:
-			return Bound{sql: ambiguity(nameOf(fields).Name)}, true
+		case both && !l.code.ColumnsWin:
+			return Bound{sql: ambiguity(strings.Join(tree.Strings(fields), "."))}, true
 		}
 	}
 	sql := applied(s.sql, b.edits)

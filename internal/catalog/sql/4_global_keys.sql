@@ -238,7 +238,8 @@ CREATE FUNCTION pg_sluice.add_trigger(target regclass, id text, name text, event
 DECLARE
   made oid;
 BEGIN
-  name := format('Key_sluice_%s_%s', id, name);
+  -- A deferrable check comes just before PostgreSQL's own triggers, and so has its place among the users'.
+  name := format('%sKey_sluice_%s_%s', (SELECT 'RI_1_' FROM pg_constraint WHERE oid = constraint_oid AND contype = 'f' AND later IS NOT NULL), id, name);
   EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s %s EXECUTE FUNCTION pg_sluice.watch(%L, %L)',
     name, event, target, coalesce('FOR EACH ROW WHEN (' || condition || ')', ''), id, coalesce(later, ''));
   UPDATE pg_trigger SET tgisinternal = true, tgenabled = CASE WHEN always THEN 'A' ELSE 'O' END WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;

@@ -19,13 +19,15 @@ CREATE FUNCTION sluice.dblink_exec(text, text) RETURNS text LANGUAGE c STRICT AS
 
 -- Gets a value from shard 0. Only whoever may use the sequence can have drawn the dummy. To a statement that has drawn
 -- many, the node gives a run of values, which is kept in a setting until the statement ends, as {first, step, count, statement, draws}.
+-- It also ends with its batch, sluice.told(7), since other shards draw while a statement waits for the gateway.
 -- A block that fails puts settings back, so the place in the run is told by something that no rollback undoes: how often this
 -- transaction has read the copy's page, which each dummy takes once. Any other read only leaves a gap.
 -- PL/pgSQL compiles each expression that it reaches anew in every transaction, so the usual way has few, and no query.
 CREATE FUNCTION sluice.fetch_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE plpgsql STRICT SECURITY DEFINER
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  statement bigint := date_part('epoch', backend_statement_timestamp()) * 1000000;
+  statement bigint := date_part('epoch', backend_statement_timestamp()) * 1000000
+    + coalesce(nullif(split_part(sluice.backend_setting('backtrace_functions', false), ',', 7), '')::bigint, 0);
   run bigint[] := nullif(current_setting('sluice_drawn.s' || target::oid::text, true), '');
   draws bigint := pg_stat_get_xact_blocks_fetched(target);
   unused text;

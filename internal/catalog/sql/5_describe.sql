@@ -148,7 +148,8 @@ BEGIN
     'KeyNumber', placement.objsubid,
     'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', sluice.describe_references(target),
-    'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' ELSE 'After' END, tgtype & 60)
+    'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
+        tgtype & 60 | CASE WHEN tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
       FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
     'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
         'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',

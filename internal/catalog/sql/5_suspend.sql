@@ -10,7 +10,7 @@ BEGIN
   END IF;
   INSERT INTO sluice.suspended
   SELECT tgrelid, t.oid, tgenabled FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid LEFT JOIN pg_constraint k ON k.oid = tgconstraint
-    WHERE suspend AND tgenabled <> 'D' AND (contype = 'f' OR NOT tgisinternal AND pronamespace <> 'sluice'::regnamespace)
+    WHERE suspend AND tgenabled <> 'D' AND tgrelid <> 'sluice.turns'::regclass AND (contype = 'f' OR NOT tgisinternal AND pronamespace <> 'sluice'::regnamespace)
   UNION ALL SELECT oid, NULL, NULL FROM pg_class WHERE suspend AND relforcerowsecurity;
   FOR target IN SELECT oid FROM pg_class WHERE oid IN (SELECT relation FROM sluice.suspended) LOOP
     EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target);
@@ -25,7 +25,7 @@ END $$;
 -- A foreign key gets new triggers when one of its tables is placed. They are off if PostgreSQL's own for that key are.
 CREATE FUNCTION pg_sluice.keep_suspended(constraint_oid oid) RETURNS void LANGUAGE sql AS $$
   WITH made AS (
-    INSERT INTO sluice.suspended SELECT tgrelid, oid, tgenabled FROM pg_trigger WHERE tgconstraint = constraint_oid AND tgenabled <> 'D'
+    INSERT INTO sluice.suspended SELECT tgrelid, oid, tgenabled FROM pg_trigger WHERE tgconstraint = constraint_oid AND tgenabled <> 'D' AND tgrelid <> 'sluice.turns'::regclass
       AND EXISTS (SELECT FROM sluice.suspended s JOIN pg_trigger t ON t.oid = s.trigger WHERE t.tgconstraint = constraint_oid)
     RETURNING trigger)
   UPDATE pg_trigger SET tgenabled = 'D' WHERE oid IN (TABLE made);

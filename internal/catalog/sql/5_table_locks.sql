@@ -85,7 +85,8 @@ EXCEPTION WHEN lock_not_available OR undefined_table THEN
 END $$;
 
 -- Follows each LOCK and TRUNCATE in code, since the gateway must announce a strong lock even if a handler gives it up. It gives true.
-CREATE FUNCTION sluice.tell_strong_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- The node knows its notices by the spelling of its name.
+CREATE FUNCTION sluice.tell_strong_locks() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 BEGIN
   RAISE INFO '%', array_to_string(ARRAY(SELECT concat(common, ':', strength) FROM sluice.table_locks() WHERE strength > 4), ' ') USING ERRCODE = 'SL0CK';
   RETURN true;

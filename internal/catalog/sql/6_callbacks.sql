@@ -16,11 +16,11 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   2     the number of its last call that still stands
 --   3     the rank of the outermost block with a handler that it has entered since, or zero
 --   4     the depth of triggers at its start
---   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all
+--   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all; for deferred ones, 5 is the last batch that may
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
 --   9     the value that max_parallel_workers_per_gather had before it
---   10    how many of the rows that it is to insert it has come to, if it needs cues; or the batch of its last deferred trigger
+--   10    how many of the rows that it is to insert it has come to, if it needs cues
 --   11    how many rows have queued their AFTER triggers, likewise
 --   12    1 once it is to meet the other copies of a reference table at each trigger that calls
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
@@ -343,6 +343,24 @@ BEGIN
   RETURN answer.value;
 END $$;
 
+-- These stand in for a function that must run on its key's shard. The sample has its result's type.
+CREATE FUNCTION sluice.call_volatile(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  EXECUTE sluice.call(statement, 'value', false, arguments, settings) INTO answer;
+END $$;
+
+CREATE FUNCTION sluice.call_stable(statement text, arguments json, settings text[], sample anyelement, OUT answer anyelement) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  EXECUTE sluice.call(statement, 'value', true, arguments, settings) INTO answer;
+END $$;
+
+CREATE FUNCTION sluice.call_void(statement text, arguments json, settings text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn(), sluice.call(statement, 'count', false, arguments, settings);
+END $$;
+
 -- Whole is the result's type if that is a row of one field. The answer's column may then be either, and a row is taken apart.
 CREATE FUNCTION sluice.call_for_fields(statement text, want text, steady boolean, arguments json, settings text[], whole regtype) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -408,6 +426,10 @@ BEGIN
   RETURN pg_sluice.set_state(state) IS NULL;
 END $$;
 
+-- Whether the transaction has such a temporary table, which only shard 0 could see.
+CREATE FUNCTION sluice.has_temporary(name text) RETURNS boolean LANGUAGE sql STABLE
+  RETURN sluice.session_value('temporary ' || encode(convert_to(name, 'UTF8'), 'hex')) IS NOT NULL;
+
 CREATE FUNCTION pg_sluice.is_reference(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM pg_seclabel WHERE (objoid, classoid, provider, label) = (target, 'pg_class'::regclass, 'sluice', 'reference'));
@@ -432,65 +454,6 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   RETURN split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
-END $$;
-
--- A deferred trigger cannot tell when it was queued, so its table's cue notes the batch of each row, in one of many settings since each row copies its own.
--- Of one batch only the first rows are noted. The setting sluice.events has the last batch, its count of rows, and those that had more. A role that forges them changes only the order.
-CREATE FUNCTION pg_sluice.event(operation text, target oid, place tid) RETURNS text LANGUAGE sql STABLE RETURN concat(';', left(operation, 1), target, place);
-CREATE FUNCTION pg_sluice.event_list(place tid) RETURNS text LANGUAGE sql STABLE RETURN 'sluice.events' || (hashtid(place) & 255);
-
-CREATE FUNCTION pg_sluice.note_event(operation text, target oid, place tid) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  most CONSTANT integer := 1000;
-  batch CONSTANT bigint := coalesce(sluice.told(7)::bigint, 0);
-  counts bigint[] := nullif(sluice.backend_setting('sluice.events', true), '');
-  list text;
-BEGIN
-  IF counts[1] = batch AND counts[2] > most THEN
-    RETURN NULL;
-  END IF;
-  counts := ARRAY[batch, CASE counts[1] WHEN batch THEN counts[2] + 1 ELSE 1 END] || counts[3:];
-  list := sluice.backend_setting(pg_sluice.event_list(place), true);
-  IF octet_length(list) > 128 * 1024 THEN
-    PERFORM sluice.refuse_code('the transaction has too many statements whose deferred triggers use other shards', 'Commit in portions.');
-  END IF;
-  RETURN set_config('sluice.events', (counts || CASE WHEN counts[2] > most THEN ARRAY[batch] END)::text, true)
-    || set_config(pg_sluice.event_list(place), concat(list, pg_sluice.event(operation, target, place), batch), true);
-END $$;
-
--- Begins a deferrable trigger that may call, so that deferred ones fire in the order of the statements that queued them.
--- Each shard has its own in order, so a row that was not noted belongs to the next large batch.
-CREATE FUNCTION sluice.await_event(timing text, operation text, target oid, place tid) RETURNS boolean LANGUAGE plpgsql
-  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  state bigint[] := pg_sluice.state();
-  batch bigint;
-  reply jsonb;
-BEGIN
-  IF (timing = 'AFTER' AND state[1] = 0 AND state[5] >= 0 AND sluice.backend_trigger_depth() = state[4] + 1
-    AND sluice.backend_query() ~* '^([[:space:]]|/[*][^*]*[*]/)*(SET[[:space:]]|SELECT FROM sluice[.]fire_triggers[(][)]$)') IS NOT TRUE THEN
-    RETURN false;
-  END IF;
-  batch := nullif(split_part(split_part(sluice.backend_setting(pg_sluice.event_list(place), true), pg_sluice.event(operation, target, place), 2), ';', 1), '');
-  IF batch IS NULL THEN
-    SELECT coalesce(min(large), 1 << 30) INTO batch FROM unnest((nullif(sluice.backend_setting('sluice.events', true), '')::bigint[])[3:]) large WHERE large >= state[10];
-  END IF;
-  IF batch > state[5] THEN
-    reply := pg_sluice.await(state, json_build_object('Cue', 'DEFERRED', 'Batch', batch));
-    state := pg_sluice.state();
-    state[5] := reply -> 'Passes';
-  END IF;
-  state[10] := batch;
-  RETURN pg_sluice.set_state(state) IS NULL;
-END $$;
-
--- Fires the users' deferred triggers, as far as the caller may name them, and leaves other constraints deferred. They get the session's path.
-CREATE FUNCTION sluice.deferrable_triggers() RETURNS oid[] LANGUAGE sql STABLE
-  RETURN sluice.constraints_by_access(ARRAY(SELECT tgconstraint FROM pg_trigger WHERE oid >= 16384 AND tgdeferrable AND NOT tgisinternal), true);
-
-CREATE FUNCTION sluice.fire_triggers() RETURNS SETOF void LANGUAGE plpgsql AS $$
-BEGIN
-  EXECUTE sluice.constraints_command(sluice.deferrable_triggers(), false);
 END $$;
 
 -- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
@@ -518,11 +481,7 @@ BEGIN
     state[10] := state[10] + (tg_when = 'BEFORE' AND tg_op = 'INSERT')::integer;
     unused := pg_sluice.set_state(state);
   END IF;
-  IF tg_when = 'AFTER' THEN
-    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tg_relid AND tgdeferrable AND NOT tgisinternal) THEN
-      unused := pg_sluice.note_event(tg_op, tg_relid, coalesce(NEW.ctid, OLD.ctid));
-    END IF;
-  ELSIF tg_op = 'DELETE' THEN
+  IF tg_op = 'DELETE' THEN
     RETURN OLD;
   END IF;
   RETURN NEW;
@@ -555,7 +514,7 @@ BEGIN
 END $$;
 
 -- Gives a table such triggers for these kinds of write, as in pg_trigger.tgtype. DROP TRIGGER would keep readers out too.
-CREATE FUNCTION sluice.set_cues(target regclass, before integer, after integer, token bytea) RETURNS void
+CREATE FUNCTION sluice.set_cues(target regclass, before integer, after integer, turn integer, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
 DECLARE
   t record;
@@ -565,13 +524,15 @@ BEGIN
   WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc RETURNING oid)
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone);
   FOR t IN SELECT timing, string_agg(event, ' OR ' ORDER BY bit) AS events
-    FROM (VALUES ('BEFORE', before), ('AFTER', after)) AS w (timing, kinds) JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
+    FROM (VALUES ('BEFORE', before), ('AFTER', after), ('TURN', turn)) AS w (timing, kinds) JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
     GROUP BY timing
   LOOP
-    EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW %s EXECUTE FUNCTION pg_sluice.cue()', ' Cue_sluice_' || t.timing, t.timing, t.events, target,
-      CASE t.timing WHEN 'AFTER' THEN 'WHEN (pg_sluice.count_queued())' END);
+    EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW %s', ' Cue_sluice_' || t.timing, replace(t.timing, 'TURN', 'AFTER'), t.events, target,
+      CASE t.timing WHEN 'BEFORE' THEN 'EXECUTE FUNCTION pg_sluice.cue()' WHEN 'AFTER' THEN 'WHEN (pg_sluice.count_queued()) EXECUTE FUNCTION pg_sluice.cue()'
+        ELSE 'WHEN (pg_sluice.queue_turn()) EXECUTE FUNCTION pg_sluice.cue(turn)' END);
   END LOOP;
   UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc;
+  PERFORM pg_sluice.make_turn_triggers();
   -- This makes backends read the table's triggers again, and shard 0 describe it.
   UPDATE pg_class SET relname = relname WHERE oid = target;
 END $$;

@@ -43,7 +43,8 @@ func (a *Answer) Reads() bool {
 
 func (a *Answer) limit() int {
 	switch a.Want {
-	case routine.WantRows, routine.WantReturned, routine.WantExecuted, routine.WantLoop, routine.WantCursor, routine.WantEach, routine.WantUnfetched:
+	case routine.WantRows, routine.WantReturned, routine.WantExecuted, routine.WantLoop, routine.WantCursor, routine.WantLocks,
+		routine.WantHandedOn, routine.WantEach, routine.WantUnfetched:
 		return math.MaxInt
 	case routine.WantStrict, routine.WantValue:
 		return 2

@@ -36,6 +36,47 @@ func (a *Answer) PostponedSQL(cat *catalog.Catalog, p *plan.Postponed, rows stri
 		items[item.Column] = fmt.Sprintf("sluice.call_for_value(%s, (SELECT NULL%s WHERE false))%s",
 			routine.Arguments(item.SQL, routine.WantValue, inputs, cat.CarriedSettings()), cast, a.modifiers(item.Column))
 	}
+	return a.fromInputs(items, rows, width), nil
+}
+
+// singleLocks is how many rows are locked one by one. After that a call locks one more row for each so many
+// before it, since a call for each would make a long loop hundreds of times slower.
+const singleLocks = 32
+
+// LockingSQL is PostponedSQL for locks. A row is left out if its call does not find it. The query's parameters have these types and values,
+// and settings are its call's.
+func (a *Answer) LockingSQL(cat *catalog.Catalog, l *plan.LateLocks, rows string, paramTypes []uint32, values [][]byte, settings []string) (string, error) {
+	var inputs, keys, types, columns, items []string
+	for i, oid := range paramTypes {
+		cast, err := castTo(cat, oid)
+		if err != nil {
+			return "", err
+		}
+		value := "NULL"
+		if values[i] != nil {
+			value = sqltext.Literal(string(values[i]))
+		}
+		inputs = append(inputs, value+cast)
+	}
+	for i := range l.Keys {
+		inputs, keys = append(inputs, rowColumn(i)), append(keys, fmt.Sprintf("pg_catalog.array_agg(sluice_key%d)", i+1))
+	}
+	portions := fmt.Sprintf("SELECT %s FROM (SELECT *, pg_catalog.floor(pg_catalog.float8mul(%d, pg_catalog.ln(pg_catalog.row_number() OVER ()))) AS sluice_portion "+
+		"FROM (%s) AS listed) AS listed GROUP BY sluice_portion ORDER BY sluice_portion", strings.Join(keys, ", "), singleLocks, rows)
+	for i, c := range a.Columns {
+		cast, err := castTo(cat, c.Type)
+		if err != nil {
+			return "", err
+		}
+		types, columns = append(types, "pg_catalog.pg_typeof(NULL"+cast+")"), append(columns, fmt.Sprintf("c%d %s", i, strings.TrimPrefix(cast, "::")))
+		items = append(items, a.declared(cat, i, fmt.Sprint("sluice_locked.c", i)))
+	}
+	return fmt.Sprintf("%s, sluice.call_for_rows(%s, ARRAY[%s], NULL) AS sluice_locked (%s)", a.fromInputs(items, portions, l.Keys),
+		routine.ArgumentsUnder(l.Lock, routine.WantRows, inputs, settings), strings.Join(types, ", "), strings.Join(columns, ", ")), nil
+}
+
+// fromInputs selects an item for each column from rows of some width.
+func (a *Answer) fromInputs(items []string, rows string, width int) string {
 	names := make([]string, width)
 	for i := range names {
 		names[i] = fmt.Sprint("c", i)
@@ -43,7 +84,7 @@ func (a *Answer) PostponedSQL(cat *catalog.Catalog, p *plan.Postponed, rows stri
 	for i, c := range a.Columns {
 		items[i] += " AS " + sqltext.Quote(c.Name)
 	}
-	return fmt.Sprintf("SELECT %s FROM (%s) AS sluice_inputs (%s)", strings.Join(items, ", "), rows, strings.Join(names, ", ")), nil
+	return fmt.Sprintf("SELECT %s FROM (%s) AS sluice_inputs (%s)", strings.Join(items, ", "), rows, strings.Join(names, ", "))
 }
 
 func rowColumn(i int) string { return fmt.Sprint("sluice_inputs.c", i) }

@@ -73,7 +73,7 @@ func newBodies(cat *catalog.Catalog) (remakings []remaking) {
 func newCues(cat *catalog.Catalog) (remakings []remaking) {
 	for _, r := range cat.Relations() {
 		if wanted := cat.WantedCues(r); wanted != r.Cues {
-			remakings = append(remakings, remaking{"set_cues", r.QualifiedName(), strconv.Itoa(int(wanted.Before)), strconv.Itoa(int(wanted.After))})
+			remakings = append(remakings, remaking{"set_cues", r.QualifiedName(), strconv.Itoa(int(wanted.Before)), strconv.Itoa(int(wanted.After)), strconv.Itoa(int(wanted.Turn))})
 		}
 	}
 	return remakings

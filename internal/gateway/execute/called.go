@@ -137,7 +137,7 @@ func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) 
 	forEachRow := q.Fetching == plan.RunsForEachRow
 	switch {
 	case want == routine.WantUnfetched && forEachRow:
-	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), want == routine.WantCursor && q.Fetching > plan.RunsAtOnce,
+	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), (want == routine.WantCursor || want == routine.WantHandedOn) && q.Fetching > plan.RunsAtOnce,
 		(want == routine.WantLoop || want == routine.WantEach) && forEachRow:
 		p = q.Postpone()
 	default:
@@ -148,6 +148,24 @@ func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) 
 			"across shards, this query in stored code would run its volatile function too early")
 	}
 	return p, err
+}
+
+// maxLateParams is how many bytes of parameters may go with a call for each row. An array of the rows' own keys would take quadratic time.
+const maxLateParams = 8 << 10
+
+// lateLocks takes a query apart if it would lock rows that the code may never fetch. It returns nil for any other, or if that cannot be done.
+func (c *calling) lateLocks(answer *calls.Answer, s Statement, q *plan.Query) *plan.LateLocks {
+	if !slices.Contains([]routine.Want{routine.WantLoop, routine.WantCursor, routine.WantLocks}, answer.Want) || len(answer.Columns) == 0 || len(s.Bind) > maxLateParams {
+		return nil
+	}
+	locks := q.LockLate(len(s.ParamTypes))
+	if locks == nil || locks.Reads == "" {
+		return locks
+	}
+	if outer := c.run.query(); outer == nil || c.run.env.txn.ReadsCommitted() || outer.CodeWrites.Meets(locks.Reads) {
+		return nil
+	}
+	return locks
 }
 
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
@@ -190,9 +208,13 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err != nil {
 		return "", err
 	}
-	rows, early := answer, *call
+	rows, early, locks := answer, *call, c.lateLocks(answer, s, q)
 	if late != nil {
 		early.SQL = late.Rows
+	} else if locks != nil {
+		early.SQL = locks.Rows
+	}
+	if late != nil || locks != nil {
 		if s.Plan, err = r.x.called.Plan(env.Context, env.Catalog, env.callersPath(), early.SQL); err != nil {
 			return "", err
 		}
@@ -203,6 +225,9 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	}
 	if sql, err = c.fill(env, s, q, rows); err == nil && late != nil {
 		sql, err = answer.PostponedSQL(env.Catalog, late, sql)
+	} else if err == nil && locks != nil {
+		values, _, _ := pgwire.CutValues(nil, s.Bind[len(pgwire.AppendFormats(nil, nil)):])
+		sql, err = answer.LockingSQL(env.Catalog, locks, sql, s.ParamTypes, values, call.Settings)
 	}
 	if answer.Want == routine.WantEach {
 		sql = calls.Counted(sql, rows.Kept())

@@ -137,6 +137,7 @@ func (c *calling) advance(i int, passes int64) error {
 		if reply.SQL, err = c.serve(i); err == nil {
 			reply.Standing = c.marks[i].Succeed()
 		} else if reply.Error, err = c.marks[i].Fail(err); err != nil {
+			c.run.keyWrites.callFailed = true
 			return err
 		}
 		c.notes.undone = c.notes.undone || reply.Error != nil

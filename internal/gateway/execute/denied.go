@@ -14,7 +14,7 @@ import (
 // PostgreSQL checks none for a subquery that its planner drops, and the steps may have gathered one.
 func (r *Run) checkDenial(j *job, err error) error {
 	e, ok := errors.AsType[*sqlerr.Error](err)
-	if !ok || e.Code != "42501" || e.Where != "" || !j.rewritten || r.env.Catalog.Private {
+	if !ok || e.Code != "42501" || e.Where != "" || !j.rewritten || r.env.Catalog.Private || r.keyWrites != nil && r.keyWrites.callFailed {
 		return err
 	}
 	q, isQuery := j.statement.Plan.Statement.(*plan.Query)

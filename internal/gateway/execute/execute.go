@@ -74,8 +74,7 @@ type Env struct {
 	// Sent, unless nil, gets each shard to which statements are sent.
 	Sent map[int]bool
 
-	// deferring has the shards on which the transaction may have deferred the check of a key that spans shards.
-	deferring map[int]bool
+	deferring deferrals
 	// nesting is txn, for what only the calls of stored code need of it.
 	nesting *txn.Txn
 	// caller is nil for a client's own statement. Any other lies within depth calls, and has other Settings than sessionSettings.

@@ -38,7 +38,10 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 		return err
 	}
 	e, err := r.choose(j, explain.Plan, query, true)
-	if err != nil {
+	if far := query.FarPlan(err); err != nil && far != nil {
+		_, err = r.addInstead(j, j.statement.Plan.Explaining(far), true)
+		return err
+	} else if err != nil {
 		return err
 	}
 	if query.Access.Code == shardwire.Folds && query.Modifies && !explain.Analyze {

@@ -25,11 +25,13 @@ type keyWrites struct {
 	// noteless says that the statement changes no key, and only has to run by itself.
 	noteless bool
 	// deferring, unless nil, is the session's. It gets the shards too.
-	deferring map[int]bool
+	deferring deferrals
 	// acting says that the checker's next parts write users' rows, as a foreign key's action does.
 	acting bool
 	// byCode has the tables that its calls may have written.
 	byCode shardwire.Tables
+	// callFailed says that the statement's error is that of a call, and so of no step of its own.
+	callFailed bool
 	// midway says that the statement has steps left, which need its snapshot.
 	midway bool
 	// relocating says that the statement may move rows to other shards.
@@ -63,7 +65,7 @@ func (r *Run) newKeyWrites() *keyWrites {
 	}}
 	if n := len(r.jobs); n > 0 && r.env.Catalog.DefersKeys(r.jobs[n-1].statement.Plan.Reached()) {
 		if r.session.deferring == nil {
-			r.session.deferring = map[int]bool{}
+			r.session.deferring = deferrals{}
 		}
 		w.deferring = r.session.deferring
 	}
@@ -79,7 +81,7 @@ func (w *keyWrites) add(part *txn.Statement) {
 		w.shards = append(w.shards, part.Shard)
 	}
 	if w.deferring != nil {
-		w.deferring[part.Shard] = true
+		w.deferring.add(part.Shard, w)
 	}
 }
 

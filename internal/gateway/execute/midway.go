@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -22,7 +23,9 @@ type midwayNotes struct {
 // handOverNotes comes before q runs for a call of part i.
 func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	r := c.run
-	if !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || c.missesNotes(q)) {
+	// A deferred trigger's write must follow the checks that were queued before it.
+	followsChecks := c.parts[0].Access.Waits&shardwire.Settles != 0 && q.Modifies && r.env.Catalog.DefersKeys(q.Reached)
+	if !followsChecks && !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || c.missesNotes(q)) {
 		return nil
 	}
 	var shards []int

@@ -292,8 +292,29 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 	if err := cmp.Or(r.checkUnchanged(query.Reached...), r.checkBodies(query.Access.Code != shardwire.NoCode)); err != nil {
 		return false, err
 	}
+	if query.TriggersFirst && first {
+		if err := r.x.fireTriggers(r.session); err != nil {
+			return false, err
+		}
+	}
 	r.planning = r.planningOf(s, query)
-	return r.addQuery(j, s.Plan, query, first)
+	far := query.FarPlan(nil)
+	if far == nil || r.whole(query) != nil {
+		if added, err = r.addQuery(j, s.Plan, query, first); err == nil || j.changed {
+			return added, err
+		}
+		if far = query.FarPlan(err); far == nil {
+			return false, err
+		}
+	}
+	return r.addInstead(j, far, first)
+}
+
+// addInstead begins a job again with another plan of its statement.
+func (r *Run) addInstead(j *job, p *plan.Plan, first bool) (added bool, err error) {
+	*j = job{statement: new(*j.statement), from: j.from}
+	j.statement.Plan = p
+	return r.add(j, first)
 }
 
 // bind reads a statement's parameters into r.params. It returns false if it

@@ -140,10 +140,10 @@ func (r *Run) sendSequel(parts []txn.Statement) ([][]byte, error) {
 		b.CodeFirst = q.CodeFirst && r.env.txn.ReadsCommitted()
 	}
 	if w := r.keyWrites; w.acting {
-		w.acting, b.Times = false, r.times
 		for i := range parts {
 			w.add(&parts[i])
 		}
+		w.acting, b.Times = false, r.times
 	}
 	return r.env.exchange(b)
 }

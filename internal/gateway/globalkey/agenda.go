@@ -222,9 +222,9 @@ func (a *agenda) run() error {
 // ahead returns the action that has to come before t, or t itself. Check, unless nil, is the first one that waits.
 func (a *agenda) ahead(t, check *task) *task {
 	// A shard checks its own keys at the end of each action, where PostgreSQL would wait for them all.
-	for i := 0; i < len(a.tasks); i++ {
+	for i, due := 0, t; i < len(a.tasks); i++ {
 		if u := a.tasks[i]; u.event == t.event && u.depth() > t.depth() && (check == nil || a.compare(u, 0, check) < 0) &&
-			a.Catalog.AreLinked(t.crossing.From.Table, u.crossing.From.Table) {
+			a.Catalog.AreLinked(t.crossing.From.Table, u.crossing.From.Table) && !a.checksBefore(due, u) && !a.checksBefore(t, u) {
 			t, i = u, -1
 		}
 	}
@@ -237,6 +237,19 @@ func (a *agenda) ahead(t, check *task) *task {
 		}
 	}
 	return earlier
+}
+
+// checksBefore reports whether PostgreSQL would check a key within shards that the action t sets off, before u takes its children.
+func (a *agenda) checksBefore(t, u *task) bool {
+	child, own := u.crossing.From.Table, origin{write: catalog.Change{Table: t.crossing.From.Table.OID, Kinds: catalog.Delete}}
+	own.path, own.cascades = append(slices.Clip(t.path), t.crossing.OID), map[uint32][]uint32{}
+	return t.event == deleted && t.crossing.OnDelete == "c" && slices.ContainsFunc(child.ForeignKeys, func(k catalog.ForeignKey) bool {
+		if k.Acts(catalog.Delete) || k.Deferred || child.CrossingOf(k.Name) != nil {
+			return false
+		}
+		path, reached := a.pathTo(&own, k.Parent)
+		return reached && cmp.Or(comparePaths(path, u.path), cmp.Compare(k.OID, u.crossing.OID)) < 0
+	})
 }
 
 // depth is higher for the action on a table than for that on one to which it refers, unless it brings new values.

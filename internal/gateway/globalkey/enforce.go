@@ -298,7 +298,7 @@ func (c *Checker) act(x *catalog.Crossing, e event, subjects []subject) error {
 		return err
 	}
 	// A new shard key is stored on the old shard first, where it must not meet a stray.
-	like.Access.Keys, like.Access.Care = anyKey, like.Access.Care&^shardwire.Sifted
+	like.Access.Keys, like.Access.Care = anyKey, like.Access.Care&^(shardwire.Sifted|shardwire.Flat)
 	if _, err = c.ask(s, to, like, func(match string) string { return relocate.Allow(action(match)) }); err != nil {
 		return err
 	}

@@ -113,12 +113,6 @@ func (r deletedRow) values(names []string) (side catalog.KeySide, s subject) {
 	return side, s
 }
 
-// declared returns the key under which the parents of x are noted.
-func (a *agenda) declared(x *catalog.Crossing) *catalog.Crossing {
-	table, k := a.Catalog.Declared(x.From.Table, x.ForeignKey)
-	return cmp.Or(table.CrossingOf(k.Name), x)
-}
-
 // pathTo returns the path of the rows that a write and its shards' cascades delete from a table, if they reach it.
 func (a *agenda) pathTo(o *origin, table uint32) (path []uint32, reached bool) {
 	rest, known := o.cascades[table]
@@ -163,7 +157,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		if err != nil {
 			return nil, err
 		}
-		id := identify(a.declared(n.crossing).OID, n.crossing.From, r.row)
+		id := identify(n.crossing.Declared.OID, n.crossing.From, r.row)
 		switch parent, gone := g.parents[id]; {
 		case gone:
 			a.checkInTurn(parent, r)
@@ -214,7 +208,7 @@ func removalOf(n note, o *origin) (*removal, error) {
 
 // checkInTurn has the parent's check meet the child, unless the cascade comes first.
 func (a *agenda) checkInTurn(parent moment, r *removal) {
-	x, child := a.declared(r.crossing), r.crossing.From.Table
+	x, child := r.crossing.Declared, r.crossing.From.Table
 	if r.beside(parent) && (r.turn < parent.turn || x.Inner || x.Early && (a.Strays == nil || !a.Strays(r.shard))) {
 		return
 	}
@@ -236,7 +230,7 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 
 // compareCascade is compare, for a parent's check and the cascade of k that may have deleted its child. It gives 0 if it cannot tell.
 func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey) int {
-	x := a.declared(r.crossing)
+	x := r.crossing.Declared
 	checked, reachesCheck := a.pathTo(parent.origin, x.Parent)
 	if path, known := a.pathOfParent(r.deletedRow, r.crossing.ForeignKey, parent.origin); known {
 		checked = path

@@ -129,8 +129,10 @@ func tracesOf(x *catalog.Crossing) (triggers []trigger) {
 		return fmt.Sprintf("pg_sluice.note(%s, %d, NULL, NULL, NULL, %s)", sqltext.Literal(key.ID), e, subject)
 	}
 	for _, key := range append([]*catalog.Crossing{x}, x.Guards...) {
-		if key.Inner {
+		if key.Inner && key.Overtaking != nil {
 			add(key.From.Table, noteRemoval(key))
+		}
+		if key.Inner && !key.Inherited {
 			add(key.To.Table, "CASE WHEN "+isComplete(key.To, "old")+" THEN "+note(key, eventFor(key.OnDelete, deleted), subjectOf(key.To, "old"))+" END")
 		}
 		for i, l := range key.Links {

@@ -116,7 +116,7 @@ func touchOf(table *scope.Source) (catalog.Touch, catalog.Write) {
 // noteUse takes in what a relation's triggers, policies and checks may do.
 func (a *analysis) noteUse(r *catalog.Relation, touch catalog.Touch, kinds catalog.Write) {
 	u := a.catalog.AnalyzeUse(r, touch, kinds)
-	a.reach.Add(u.Effects)
+	a.reach.Add(a.catalog.WithoutIdleCalls(u.Effects))
 	if r.Spread() {
 		a.reach.besideRows += u.Absent
 	}
@@ -228,6 +228,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	}
 	a.catalog.ClaimShedLocks(&access, r.Effects, r.footprint)
 	access.Proof, access.Uses = r.proof(access.Locks), a.uses()
+	access.Care |= shardwire.If(r.Code && access.Proved() && !r.Catches && !r.Calls, shardwire.Flat)
 	return access
 }
 

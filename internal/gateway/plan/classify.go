@@ -80,6 +80,8 @@ type source struct {
 	casts casts
 	// spreads says that the statement is being planned for several shards.
 	spreads bool
+	// callsFar says that it hands the functions that stay with a key to the gateway.
+	callsFar bool
 	// numbersFirst and restricted are the Caller's.
 	numbersFirst, restricted bool
 }
@@ -103,7 +105,7 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 	case *pg.Node_ExplainStmt:
 		return s.explain(n.ExplainStmt)
 	case *pg.Node_ConstraintsSetStmt:
-		return s.setConstraints(), nil
+		return s.setConstraints(n.ConstraintsSetStmt), nil
 	case *pg.Node_TransactionStmt:
 		return transaction(n.TransactionStmt)
 	case *pg.Node_VariableSetStmt:

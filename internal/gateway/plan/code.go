@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -16,7 +17,7 @@ import (
 // callingBlock returns a DO block as a Query if it needs the gateway while or after it runs, and else nil.
 func (s source) callingBlock(code string, u catalog.Usage) *Query {
 	changesKeys := !u.Dynamic && s.catalog.ChangesGlobalKeys(u.Footprint)
-	if u.DDL || u.Reach != catalog.Unknown && !u.Calls && !u.Defers && !changesKeys {
+	if u.DDL || u.Reach != catalog.Unknown && !u.Calls && !u.Defers && !u.Turns && !changesKeys {
 		return nil
 	}
 	f, body := s.catalog.Block(code)
@@ -41,7 +42,7 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 	q := &Query{
 		Describe: sql, Command: command, Effect: shardwire.RunsCode, Access: a.tablesAccess(), Reached: a.reached(nil), Locks: shardwire.AllTables,
 		Stores: r.Stores || r.WritesRows(r.footprint), Notifies: r.Notifies, AsksTime: true, AsksSession: true, textUse: textUse(r.Effects),
-		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(),
+		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(), CodeWrites: a.writtenWithCalls(),
 	}
 	q.Access.Keys.All = true
 	q.Whole = &physical.Step{SQL: sql, Verbatim: true, Conduct: physical.Conduct{Effect: q.Effect}}
@@ -95,9 +96,16 @@ func (a *analysis) calledTables() shardwire.Tables {
 	return a.catalog.Tables(a.reach.footprint, catalog.CallReads|catalog.CallWrites)
 }
 
+func (a *analysis) writtenWithCalls() shardwire.Tables {
+	if a.reach.AnyTable {
+		return shardwire.AllTables
+	}
+	return a.catalog.Tables(a.reach.footprint, catalog.Writes|catalog.CallWrites)
+}
+
 // leavesChecks reports whether the gateway may have anything to check when the statement ends, or before the commit.
 func (a *analysis) leavesChecks() bool {
-	return a.reach.Calls || a.reach.Defers || a.catalog.ChangesGlobalKeys(a.reach.footprint)
+	return a.reach.Calls || a.reach.Defers || a.reach.Turns || a.catalog.ChangesGlobalKeys(a.reach.footprint)
 }
 
 // ErrSeesOwnWrites is for a step that would see what the statement's code has written in an earlier one.
@@ -133,17 +141,19 @@ const (
 
 func (a *analysis) fetching() Fetching {
 	s, root := a.node.GetSelectStmt(), a.bound.Root
-	if s == nil || !a.reach.Code && !a.reach.Stores || !tree.Any(a.node, a.isTimedCall) {
+	if s == nil || !a.reach.Code && !a.reach.Stores || !tree.Any(a.node, a.isTimed) {
 		return RunsAtOnce
 	}
 	forRows := false
 	tree.Walk(a.node, func(n *pg.Node) bool {
-		forRows = forRows || a.isTimedCall(n)
+		forRows = forRows || a.isTimed(n)
 		// A function in FROM that takes no column runs to its end at once.
 		return n.GetRangeFunction() == nil || tree.Any(n, func(arg *pg.Node) bool { return arg.GetColumnRef() != nil })
 	})
 	oneRow := s.FromClause == nil && s.ValuesLists == nil && !tree.IsSetOperation(s) || root.Aggregated() && s.GroupClause == nil
-	if !forRows || rowLimit(root) <= 1 || oneRow && !a.returnsSets(s.TargetList) {
+	// Only ORDER BY makes PostgreSQL leave functions until DISTINCT ON has sorted the rows.
+	sortsAll := s.SortClause == nil && len(s.DistinctClause) > 0 && s.DistinctClause[0].GetNode() != nil
+	if !forRows || sortsAll || rowLimit(root) <= 1 || oneRow && !a.returnsSets(s.TargetList) {
 		return RunsAtFirstRow
 	}
 	return RunsForEachRow
@@ -158,6 +168,21 @@ func (s source) isTimedCall(n *pg.Node) bool {
 	schema, name := tree.Name(call.Funcname)
 	return slices.ContainsFunc(s.catalog.Candidates(s.path, schema, name, len(call.Args)), func(f *catalog.Function) bool {
 		return f.Volatility == catalog.Volatile && (f.Stores || s.catalog.UsesTables(f.Footprint))
+	})
+}
+
+// isTimed also finds the writing functions that a view or an operator hides.
+func (s source) isTimed(n *pg.Node) bool {
+	if name := n.GetRangeVar(); name != nil {
+		r := s.catalog.Relation(s.path, name.Schemaname, name.Relname)
+		if r == nil || r.Kind != catalog.View {
+			return false
+		}
+		u := s.catalog.AnalyzeQuery(r)
+		return u.Code && (u.Stores || u.WritesRows(u.SetOff))
+	}
+	return s.isTimedCall(n) || slices.ContainsFunc(routine.Operators(n), func(o routine.Name) bool {
+		return slices.ContainsFunc(s.catalog.OperatorFunctions(s.path, o.Schema, o.Name), func(f *catalog.Function) bool { return f.Stores || f.WritesRows(f.Footprint) })
 	})
 }
 
@@ -176,6 +201,7 @@ func (s source) firingTriggers() *Query {
 	}
 	q := s.codeQuery("SET CONSTRAINTS", s.sql, functions...)
 	q.Access.Waits |= shardwire.Settles
+	q.TriggersCall, q.Calls = q.Calls, q.Calls || s.catalog.Shards > 1
 	q.Access.Refers, q.ChangesGlobalKeys = shardwire.AllTables, true
 	if q.Access.Proved() && q.Access.Reads == "" {
 		q.Access.Sight = shardwire.Blind

@@ -1,16 +1,18 @@
 package plan
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-func (s source) setConstraints() *Query {
+func (s source) setConstraints(set *pg.ConstraintsSetStmt) *Query {
 	step := new(everyCopy(false))
 	step.SQL, step.Verbatim, step.Effect = s.sql, true, shardwire.Writes
 	if q := s.firingTriggers(); q != nil {
-		q.Whole.Route = step.Route
+		q.Whole.Route, q.TriggersFirst = step.Route, set.Constraints == nil && !set.Deferred && s.catalog.CallsAmidGlobalKeys()
 		return q
 	}
 	return &Query{Describe: s.sql, Command: "SET CONSTRAINTS", Effect: shardwire.Writes, Whole: step, Access: ConstraintsAccess(),

@@ -159,7 +159,7 @@ func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_
 	if err := b.askTypes(b.groupConstants(b.clockTexts), types); err != nil {
 		return nil, err
 	}
-	settled := source{catalog: s.catalog, path: s.path, sql: s.sql, times: make([]uint32, len(b.clockTexts))}
+	settled := source{catalog: s.catalog, path: s.path, sql: s.sql, callsFar: s.callsFar, times: make([]uint32, len(b.clockTexts))}
 	for i, constant := range b.clockTexts {
 		text := constant.GetSval().GetSval()
 		pieces, ok := s.catalog.CutAtClock(types[constant], text)

@@ -63,6 +63,7 @@ func (q *Query) Postpone() *Postponed {
 		if h.inputs = nil; len(p.Items) == len(late) || tree.IsStar(target.Val) || !h.hoist(target.Val, false) {
 			return nil
 		}
+		s.qualifyFunctions(target.Val)
 		sql, err := tree.Print(tree.Node(tree.Query([]*pg.Node{tree.Target("", target.Val)})))
 		if err != nil {
 			return nil
@@ -74,10 +75,21 @@ func (q *Query) Postpone() *Postponed {
 	for i, value := range h.values {
 		query.TargetList = append(query.TargetList, tree.Target("sluice_input"+strconv.Itoa(i), value))
 	}
-	if p.Rows, err = tree.Print(tree.Node(query)); err != nil || len(p.Items) != len(late) || tree.Any(query, s.isTimedCall) {
+	if p.Rows, err = tree.Print(tree.Node(query)); err != nil || len(p.Items) != len(late) || tree.Any(query, s.isTimed) {
 		return nil
 	}
 	return p
+}
+
+// qualifyFunctions gives users' functions their schemas, since the row may be fetched under another search path.
+func (s source) qualifyFunctions(expr *pg.Node) {
+	tree.Each(expr, func(call *pg.FuncCall) {
+		schema, name := tree.Name(call.Funcname)
+		all := s.catalog.Candidates(s.path, schema, name, len(call.Args))
+		if len(all) > 0 && !slices.ContainsFunc(all, func(f *catalog.Function) bool { return f.Builtin() || f.Schema != all[0].Schema }) {
+			call.Funcname = tree.Names(all[0].Schema, name)
+		}
+	})
 }
 
 // ordersBy reports whether the query sorts, groups or tells rows apart by one of some outputs.

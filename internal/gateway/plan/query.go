@@ -79,6 +79,9 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 			return nil, err
 		}
 	}
+	if a.rewritten = a.rewritten || s.callsFar; s.callsFar && !a.canCallFar() {
+		return nil, errKeyedCall
+	}
 	t := a.traits(node)
 	if t.writes || node.GetCallStmt() != nil {
 		a.effect, a.modifies = shardwire.RunsCode, a.modifies || t.userCode
@@ -131,7 +134,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
 	q.Access, q.Row = a.access()
 	q.ChangesGlobalKeys, q.Calls, q.CallsSteadily = a.leavesChecks(), a.reach.Calls, a.reach.CallsSteadily
-	q.Called = a.calledTables()
+	if a.reach.Code {
+		t := a.traits(node)
+		q.readsByKey = t.keyed != nil && !t.effects.Stores && !t.effects.WritesRows(t.footprint)
+	}
+	q.Called, q.CodeWrites = a.calledTables(), a.writtenWithCalls()
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
@@ -180,7 +187,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
-	if a.setsConstraintsMidway() {
+	if a.setsConstraintsMidway() || s.callsFar {
 		q.Split = nil
 	}
 	q.SetsConstraints = a.reach.SetsConstraints
@@ -311,9 +318,14 @@ func (a *analysis) print(node *pg.Node) (*physical.Step, error) {
 }
 
 // step is print for a tree whose views have been dealt with.
-func (a *analysis) step(node *pg.Node) (*physical.Step, error) {
+func (a *analysis) step(node *pg.Node) (_ *physical.Step, err error) {
 	if err := a.checkTemporaryTypes(node); err != nil {
 		return nil, err
+	}
+	if a.callsFar {
+		if node, err = a.withFarCalls(node); err != nil {
+			return nil, err
+		}
 	}
 	sql, err := tree.Print(node)
 	if err != nil {

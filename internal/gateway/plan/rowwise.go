@@ -195,8 +195,8 @@ func sameValue(c *catalog.Column, a, b *pg.Node) *pg.Node {
 }
 
 // hasHeirs reports whether tables inherit from r, other than as partitions.
-func (b *builder) hasHeirs(r *catalog.Relation) bool {
-	return !r.Partitioned && slices.ContainsFunc(b.catalog.Relations(), func(other *catalog.Relation) bool {
+func (s source) hasHeirs(r *catalog.Relation) bool {
+	return !r.Partitioned && slices.ContainsFunc(s.catalog.Relations(), func(other *catalog.Relation) bool {
 		return other.Parent == r.OID || slices.Contains(other.OtherParents, r.OID)
 	})
 }

@@ -64,7 +64,9 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 	}
 	caller.ParamTypes = slices.Clone(caller.ParamTypes)
 	program, err := q.spread.source.program(ctx, d, caller)
-	if err != nil {
+	if err != nil && len(known) == 0 { // or else some steps may have run
+		return nil, q.tryFar(err)
+	} else if err != nil {
 		return nil, err
 	}
 	kept := append([]keptProgram{{caller, program}}, known[:min(len(known), maxPrograms-1)]...)

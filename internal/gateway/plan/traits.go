@@ -121,6 +121,9 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 		t.varies, t.shardZero = true, true
 	}
 	for _, f := range s.catalog.Candidates(s.path, schema, name, len(call.Args)) {
+		if s.callsFar && f.Reach == catalog.OneKey {
+			f = s.catalog.AsCall(f)
+		}
 		s.addFunction(t, f)
 		if f.Reach == catalog.OneKey {
 			t.keyed = append(t.keyed, s.keyedCall(f, call))

@@ -57,6 +57,9 @@ func (h host) Session() string {
 	if h.tx.position != 0 {
 		values["feed position"] = h.tx.position.String()
 	}
+	for _, table := range h.env.Catalog.Temporary {
+		values["temporary "+hex.EncodeToString([]byte(table.Name))] = "on"
+	}
 	aside := ""
 	if told := h.work.told; len(told.text) <= shortText {
 		values["query"] = told.text

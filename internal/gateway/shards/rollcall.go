@@ -8,6 +8,9 @@ import (
 	"github.com/sluicedb/sluice/internal/rollcall"
 )
 
+// Gateways counts those that are listed, running or not.
+func (c *Cluster) Gateways() int { return len(c.topology.Current().Gateways) }
+
 // AskGateways returns the answers of all gateways that give one in time, this one included.
 func (c *Cluster) AskGateways(ctx context.Context, question string) (answers []json.RawMessage, _ error) {
 	err := c.persist(ctx, 0, func(l *Link) error { return l.Call(ctx, rollcall.MethodAsk, question, &answers) })

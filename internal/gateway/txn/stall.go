@@ -20,9 +20,10 @@ const (
 	// idleAfter is how long a client may think before its cursors are fetched ahead.
 	idleAfter = 100 * time.Millisecond
 	// When their results cannot be buffered, only maxLingering stalled readers keep their backends for longer than stalledLimit.
-	// That leaves most of a shard's long transfers to those who read.
+	// All gateways share allLingering, which leaves half of a shard's usual long transfers to those who read.
 	stalledLimit = 10 * time.Second
 	maxLingering = 8
+	allLingering = 16
 )
 
 var errStalled = sqlerr.New("53400", "the client stopped reading a result that is too large to buffer")
@@ -63,7 +64,8 @@ func (t *Txn) drainWhileStalled(resumed <-chan struct{}) {
 }
 
 func (m *Manager) admitLingerer() bool {
-	if m.lingering.Add(1) > maxLingering {
+	limit := min(maxLingering, allLingering/max(m.config.Shards.Gateways(), 1))
+	if int(m.lingering.Add(1)) > limit {
 		m.lingering.Add(-1)
 		return false
 	}

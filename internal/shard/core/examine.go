@@ -41,13 +41,17 @@ func (c *Core) examine(b *Branch) bool {
 	if !ok {
 		return false
 	}
-	runsCode := func(s shardwire.Statement) bool {
-		return s.Changes() && (!s.Access.NoCode() || s.Access.Waits.Has(shardwire.Settles|shardwire.Nests))
-	}
-	b.Examination = &Examination{View: view, Since: b.logged, Xid: b.txn.work.Xid, Nests: slices.ContainsFunc(b.Job.Statements, runsCode)}
+	b.Examination = &Examination{View: view, Since: b.logged, Xid: b.txn.work.Xid, Nests: slices.ContainsFunc(b.Job.Statements, mayNest)}
 	c.Counts.Examinations++
 	c.emit(Examine, b)
 	return true
+}
+
+// mayNest reports whether s may begin subtransactions, which cannot be told from those that others have ended meanwhile.
+func mayNest(s shardwire.Statement) bool {
+	a := &s.Access
+	flat := a.NoCode() || a.Proved() && a.Care.Has(shardwire.Flat)
+	return s.Changes() && (!flat || a.Waits.Has(shardwire.Settles|shardwire.Nests))
 }
 
 // examined goes on where a Doubt has stopped: after the Job, or with rows that it wants to send.

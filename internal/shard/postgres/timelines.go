@@ -38,6 +38,12 @@ func (s *storage) listWAL() (walFiles, error) {
 	return files, err
 }
 
+// NewestTimeline returns the highest that the WAL's files name, or zero if they cannot be listed.
+func (s *Server) NewestTimeline() uint64 {
+	files, _ := s.listWAL()
+	return files.newest
+}
+
 // forget removes the timelines above the given one from a stopped server.
 // Recovery heads for the newest history file that it finds: a placeholder hangs
 // it, and one that it cannot reach would corrupt the next promotion's history.

@@ -144,8 +144,7 @@ func (t *term) startCore() error {
 	if err != nil {
 		return err
 	}
-	// A fresh tick lies above every timestamp that an earlier primary answered with.
-	start, err := t.config.Oracle.Start(t.ctx)
+	start, err := t.firstTick(watermark)
 	if err != nil {
 		return err
 	}

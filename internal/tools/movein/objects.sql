@@ -28,7 +28,9 @@ objects (class, object, part, owner, acl, state, definition) AS (
   UNION ALL SELECT tableoid, oid, 0, NULL, NULL, ARRAY(SELECT name FROM roles r WHERE r.oid = ANY (polroles) ORDER BY name COLLATE "C")::text,
       concat(polcmd, polpermissive, pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid)) FROM pg_policy WHERE polrelid IN (SELECT oid FROM relations)
   UNION ALL SELECT tableoid, oid, 0, NULL, NULL, NULL, pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM relations) AND rulename <> '_RETURN'
-  UNION ALL SELECT tableoid, oid, 0, proowner, coalesce(proacl, acldefault('f', proowner)), prosecdef::text, CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END
+  UNION ALL SELECT tableoid, oid, 0, proowner, coalesce(proacl, acldefault('f', proowner)), prosecdef::text,
+    -- An upgrade of the cluster can add this after each LOCK and TRUNCATE, during an import.
+    CASE WHEN prokind <> 'a' THEN regexp_replace(pg_get_functiondef(oid), '/[*]sluice  [*]/[^*]*tell_strong_locks[^*]*/[*]sluice[*]/', '', 'g') END
     FROM pg_proc WHERE pronamespace IN (SELECT oid FROM schemas)
   UNION ALL SELECT tableoid, oid, 0, typowner, coalesce(typacl, acldefault('T', typowner)), NULL,
       concat(format_type(typbasetype, typtypmod), typnotnull, pg_get_expr(typdefaultbin, 0), ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))

@@ -24,6 +24,10 @@ ordered: SELECT * FROM first_rows('SELECT CASE WHEN id > 1 THEN logged(100 / (id
 ordered: SELECT * FROM first_rows('SELECT log_size(), logged(steady_size(id)::int), logged(1) FROM jobs ORDER BY id LIMIT 15', 12)
 ordered: SELECT * FROM first_rows('SELECT logged(id) FROM jobs WHERE id < 0', 1)
 DELETE FROM log RETURNING k, n
+SELECT count(*) FROM first_rows('SELECT DISTINCT ON (id % 20) logged(id) FROM jobs', 1)
+DELETE FROM log RETURNING k
+CREATE VIEW logging AS SELECT logged(id) FROM jobs
+refused: SELECT * FROM first_rows('TABLE logging', 1)
 refused: SELECT * FROM first_rows('SELECT id FROM jobs WHERE logged(id) > 0', 1)
 refused: SELECT * FROM first_rows('SELECT DISTINCT logged(id) FROM jobs', 1)
 refused: SELECT * FROM first_rows('SELECT steady_size(logged(id)) FROM jobs', 1)
@@ -71,4 +75,41 @@ SELECT count(*) FROM log
 CREATE FUNCTION declared() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN FOR r IN c LOOP EXIT; END LOOP; END $$
 SELECT declared()
 SELECT count(*) FROM log
+
+-- A row is locked as it is fetched, and so is left out if the code has deleted it meanwhile.
+CREATE TABLE lots (item text, day date, amount numeric(6, 2), n positive, PRIMARY KEY (item, day))
+sluice: SELECT create_distributed_table('lots', 'item')
+INSERT INTO lots SELECT 'it''s ' || i % 5, date '2020-01-01' + i, i, nullif(i % 3, 0) FROM generate_series(1, 30) i
+ordered: SELECT * FROM first_rows('SELECT *, l, $1 AS most FROM lots l (a, b) WHERE amount > $1 OR n IS NULL ORDER BY 3 DESC FOR UPDATE OF l', 12)
+ordered: SELECT * FROM first_rows('SELECT n FROM lots WHERE amount < 0 FOR SHARE', 1)
+CREATE FUNCTION thin(unless text) RETURNS SETOF text LANGUAGE plpgsql SET datestyle = 'German' AS $$ DECLARE r record;
+  c CURSOR FOR SELECT amount, n FROM lots WHERE item IS DISTINCT FROM unless AND day IS NOT NULL ORDER BY amount FOR UPDATE; BEGIN
+  OPEN c; LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; DELETE FROM lots WHERE amount = r.amount + 1; r.amount := r.amount / 7; RETURN NEXT concat(r, pg_typeof(r.n)); END LOOP; CLOSE c; END $$
+ordered: SELECT * FROM thin(NULL)
+INSERT INTO lots SELECT i % 20, date '2021-01-01' + i / 20, i * 37 % 401 + 31 FROM generate_series(1, 400) i
+SELECT count(*), md5(string_agg(r, '')) FROM first_rows('SELECT * FROM lots ORDER BY amount FOR UPDATE', 0) r
+ordered: SELECT * FROM first_rows('SELECT l.item, l.day, o.day AS other FROM lots l JOIN lots o ON o.item = l.item AND o.n = 1 ORDER BY 1, 2, 3 FOR UPDATE', 70)
+CREATE TABLE tags (name text COLLATE "C" PRIMARY KEY)
+INSERT INTO tags VALUES ('a'), ('b')
+ordered: SELECT * FROM first_rows('SELECT * FROM tags ORDER BY 1 FOR UPDATE', 1)
+CREATE TABLE done (item text)
+sluice: SELECT create_distributed_table('done', 'item')
+CREATE FUNCTION undone() RETURNS SETOF numeric LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+  FOR r IN SELECT * FROM lots l WHERE NOT EXISTS (SELECT FROM done WHERE item = l.item) ORDER BY amount, item, day FOR UPDATE LOOP
+  INSERT INTO done VALUES (r.item); RETURN NEXT r.amount; EXIT WHEN r.amount > 80; END LOOP; END $$
+ordered: SELECT * FROM undone()
+
+-- A query's names mean what they did when it was opened.
+CREATE SCHEMA calling_fetches_too
+CREATE TABLE calling_fetches_too.jobs (id int PRIMARY KEY, name text DEFAULT 'other')
+sluice: SELECT create_distributed_table('calling_fetches_too.jobs', 'id')
+INSERT INTO calling_fetches_too.jobs SELECT generate_series(1, 90)
+CREATE FUNCTION calling_fetches_too.logged(x int) RETURNS int LANGUAGE sql AS 'SELECT -1'
+ALTER FUNCTION logged SET search_path = calling_fetches
+CREATE FUNCTION take_there(c refcursor) RETURNS text LANGUAGE plpgsql SET search_path = calling_fetches_too AS $$ DECLARE r record; BEGIN FETCH c INTO r; RETURN r::text; END $$
+CREATE FUNCTION paths() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE c refcursor; d refcursor; r record; BEGIN
+  OPEN c FOR SELECT id, name FROM jobs ORDER BY id FOR UPDATE; OPEN d FOR SELECT logged(id) FROM jobs ORDER BY id;
+  FETCH c INTO r; RETURN NEXT r::text; RETURN NEXT take_there(c); RETURN NEXT take_there(d); CLOSE c; CLOSE d; END $$
+ordered: SELECT * FROM paths()
+DROP SCHEMA calling_fetches_too CASCADE
 DROP SCHEMA calling_fetches CASCADE

@@ -49,6 +49,24 @@ error: DELETE FROM users WHERE id = 1
 ALTER TABLE seats DROP CONSTRAINT in_hall, ADD FOREIGN KEY (owner) REFERENCES events ON DELETE CASCADE
 DELETE FROM users WHERE id = 1
 TABLE seats
+CREATE TABLE stands (owner int REFERENCES halls ON DELETE CASCADE REFERENCES offers) PARTITION BY RANGE (owner)
+CREATE TABLE all_stands PARTITION OF stands DEFAULT
+sluice: SELECT create_distributed_table('stands', 'owner')
+INSERT INTO users VALUES (5), (6), (7)
+INSERT INTO events TABLE users
+INSERT INTO halls TABLE users
+INSERT INTO offers VALUES (5, 5), (6, NULL), (7, 7)
+INSERT INTO stands VALUES (5), (6)
+error: DELETE FROM users WHERE id = 5
+DELETE FROM users WHERE id = 6
+-- Nor does a later action across shards go ahead of such a check.
+CREATE TABLE boxes (owner int REFERENCES offers, hall int REFERENCES halls ON DELETE CASCADE, event int REFERENCES events ON DELETE CASCADE)
+sluice: SELECT create_distributed_table('boxes', 'owner')
+INSERT INTO boxes VALUES (7, 7)
+error: DELETE FROM users WHERE id = 7
+ALTER TABLE boxes DROP CONSTRAINT boxes_owner_fkey, ADD FOREIGN KEY (owner) REFERENCES offers
+UPDATE boxes SET event = 7
+DELETE FROM users WHERE id = 7
 -- Where cascades can come to a table in several ways, each row has the place of the way that came to it.
 CREATE TABLE teams (id int PRIMARY KEY)
 CREATE TABLE cards (team int, id int UNIQUE, root int, above int, PRIMARY KEY (team, id), FOREIGN KEY (team, above) REFERENCES cards ON DELETE CASCADE)

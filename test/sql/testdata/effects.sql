@@ -3,13 +3,17 @@ CREATE TABLE bill (k int PRIMARY KEY, paid int DEFAULT 0)
 sluice: SELECT create_distributed_table('bill', 'k')
 INSERT INTO bill SELECT generate_series(1, 16)
 CREATE FUNCTION settle(who int) RETURNS int LANGUAGE sql AS 'UPDATE bill SET paid = paid + 1 WHERE k = who RETURNING 1'
-refused: SELECT settle(k) FROM bill ORDER BY k LIMIT 2
-refused: SELECT k FROM bill WHERE settle(k) = 1 LIMIT 2
-refused: SELECT * FROM (SELECT settle(k) FROM bill) s LIMIT 2
+SELECT settle(k) FROM bill ORDER BY k LIMIT 2
+SELECT CASE WHEN false THEN (SELECT sum(settle(k)) FROM bill) END
+SELECT * FROM (SELECT k, settle(k) FROM bill ORDER BY k) s WHERE k < 3
+TABLE bill
+BEGIN
+SELECT 1 FROM bill WHERE settle(k) = 1 LIMIT 2
+SELECT * FROM (SELECT settle(k) FROM bill) s LIMIT 2
+SELECT EXISTS (SELECT FROM bill WHERE settle(k) = 1)
+SELECT sum(paid) FROM bill
+ROLLBACK
 refused: WITH s AS (SELECT settle(k) FROM bill) SELECT * FROM s LIMIT 2
-refused: SELECT EXISTS (SELECT FROM bill WHERE settle(k) = 1)
-refused: SELECT CASE WHEN false THEN (SELECT sum(settle(k)) FROM bill) END
-refused: SELECT * FROM (SELECT k, settle(k) FROM bill ORDER BY k) s WHERE k < 3
 refused: SELECT settle(k) FROM bill ORDER BY k LIMIT 2 FOR UPDATE
 SELECT sum(settle(k)), sum(settle(k)) FROM bill
 SELECT (SELECT sum(settle(k)) FROM bill WHERE k > 3)

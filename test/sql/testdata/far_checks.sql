@@ -12,7 +12,7 @@ INSERT INTO jobs SELECT g, g % 12 + 1, g % 12 + 1 FROM generate_series(1, 30) g
 CREATE FUNCTION known(u int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM users WHERE id = u)'
 CREATE FUNCTION employed(u int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM staff WHERE id = u)'
 CREATE FUNCTION of_kind(u int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT EXISTS (SELECT FROM kinds WHERE id = u)'
-CREATE FUNCTION found(u int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT id FROM users WHERE id = u'
+CREATE FUNCTION found(u int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT id FROM far_checks.users WHERE id = u'
 refused: ALTER TABLE jobs ADD CHECK (known(owner))
 refused: ALTER TABLE jobs ADD CHECK (employed(owner))
 refused: ALTER TABLE staff ADD CHECK (known(id))

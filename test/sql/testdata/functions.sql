@@ -111,4 +111,4 @@ INSERT INTO named SELECT generate_series(1, 9)
 CREATE FUNCTION by_name(a short_name) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE v named.k%TYPE := a; w short_name := v; BEGIN RETURN (SELECT count(*) FROM named WHERE k = w); END $$
 SELECT by_name('3')
 SELECT by_name($1) with 4
-refused: SELECT by_argument(k) FROM rounded
+SELECT by_argument(k) FROM rounded

@@ -29,8 +29,8 @@ TABLE lines
 CREATE TABLE steps (id int PRIMARY KEY)
 CREATE TABLE rungs (k int, place int UNIQUE)
 sluice: SELECT create_distributed_table('steps', 'id'), create_distributed_table('rungs', 'k')
-INSERT INTO steps SELECT generate_series(1, 40)
-INSERT INTO rungs SELECT g % 2, g FROM generate_series(1, 40) g
+INSERT INTO steps SELECT generate_series(13, 17)
+INSERT INTO rungs SELECT g % 2 * 2, g FROM generate_series(1, 40) g
 CREATE FUNCTION climbs(statement text) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN EXECUTE statement; RETURN true; EXCEPTION WHEN unique_violation THEN RETURN false; END $$
 SELECT climbs('UPDATE steps SET id = id + 1')
 SELECT climbs('UPDATE rungs SET place = place + 1')

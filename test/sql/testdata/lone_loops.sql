@@ -61,6 +61,17 @@ CALL shapes()
 SELECT ran()
 TRUNCATE jobs
 ROLLBACK
+CREATE PROCEDURE counts(INOUT said text DEFAULT '') LANGUAGE plpgsql AS $$ DECLARE r record; a int; b int; n int; BEGIN
+  UPDATE jobs SET id = id WHERE id <= 5;
+  FOR r IN SELECT logged(id) FROM jobs LOOP GET DIAGNOSTICS n = ROW_COUNT; said := concat(said, ' ', n, FOUND); EXIT WHEN r.logged = 2; END LOOP;
+  GET DIAGNOSTICS n = ROW_COUNT; said := concat(said, ' ', n, FOUND);
+  FOR a, b IN SELECT logged(id), 1 FROM jobs WHERE id < 0 LOOP EXIT; END LOOP;
+  GET DIAGNOSTICS n = ROW_COUNT; said := concat(said, ' ', n, FOUND, a);
+  <<once>> LOOP FOR a IN SELECT logged(id) FROM jobs LOOP said := concat(said, FOUND); PERFORM FROM jobs WHERE id < 4; EXIT once WHEN a = 2; END LOOP; END LOOP;
+  GET DIAGNOSTICS n = ROW_COUNT; said := concat(said, ' ', n, FOUND, a); END $$
+lone: CALL counts()
+lone: DO $$ DECLARE n int; BEGIN PERFORM FROM jobs LIMIT 5; FOR n IN SELECT logged(id) FROM jobs LOOP EXIT; END LOOP; GET DIAGNOSTICS n = ROW_COUNT; ASSERT n = 5; END $$
+SELECT ran()
 CREATE SEQUENCE numbers
 lone: DO $$ DECLARE n int; BEGIN FOR n IN SELECT nextval('numbers') FROM jobs LOOP EXIT; END LOOP; END $$
 SELECT nextval('numbers')

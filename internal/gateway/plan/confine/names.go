@@ -71,6 +71,12 @@ func (p *proof) namesOn(path catalog.Path) routine.Resolver {
 			switch {
 			case isLabel:
 				return routine.Label
+			case bound.Returned[name.GetColumnRef()] && len(parts) == 2 && p.catalog.TriggersRowHas(p.function, parts[1]):
+				return routine.ColumnAndField
+			case bound.Returned[name.GetColumnRef()] && len(parts) == 2 && p.catalog.TriggersRowHas(p.function, "") && !p.ColumnsWin:
+				return routine.NoColumn // PL/pgSQL looks for the field, and fails
+			case bound.Returned[name.GetColumnRef()]:
+				return routine.Column
 			case len(parts) == 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return givesColumn(s, parts[0]) }) && bound.Columns[name.GetColumnRef()] != nil:
 				return routine.Column
 			case len(parts) == 1 && len(unsure) == 1 && classLacks(unsure[0], parts[0]) && isOfOrNone(bound.Columns[name.GetColumnRef()], unsure[0]):

@@ -98,7 +98,7 @@ func (p *proof) reference(bound *scope.Statement, ref *pg.ColumnRef) origins {
 	switch c := bound.Columns[ref]; {
 	case c != nil && c == c.Source.Key():
 		return key(c.Type)
-	case c != nil && (len(parts) > 1 || !c.Source.Open), len(parts) == 1 && p.ColumnsWin && hasOpenSource(bound):
+	case c != nil && (len(parts) > 1 || !c.Source.Open), len(parts) == 1 && p.ColumnsWin && hasOpenSource(bound), bound.Returned[ref]:
 		return origins{}
 	}
 	return p.named(parts, "")
@@ -232,7 +232,7 @@ func (p *proof) field(bound *scope.Statement, v variable) origins {
 			rows = choice.Args
 		}
 		for _, row := range rows {
-			if row.GetColumnRef() == nil {
+			if row.GetColumnRef() == nil || bound.Returned[row.GetColumnRef()] {
 				return origins{}
 			}
 			o = o.or(p.named(tree.Strings(row.GetColumnRef().Fields), v.Field))

@@ -48,10 +48,12 @@ type frame struct {
 	query   *Query
 	sources []*Source
 	ctes    []*CTE
+	// returning says that the place is a RETURNING list.
+	returning bool
 }
 
 func (f *frame) seeing(sources ...*Source) *frame {
-	return &frame{f.outer, f.query, sources, f.ctes}
+	return &frame{f.outer, f.query, sources, f.ctes, f.returning}
 }
 
 func (b *binder) enter(outer *frame) *frame {
@@ -244,6 +246,7 @@ func (b *binder) where(f *frame, clause *pg.Node, join *Source) {
 
 func (b *binder) outputs(f *frame, targets []*pg.Node) {
 	q := f.query
+	f.returning = q.Write != nil
 	add := func(name string, expr *pg.Node) {
 		if q.Open = q.Open || name == ""; q.Open {
 			return

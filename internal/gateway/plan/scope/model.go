@@ -31,6 +31,8 @@ type Statement struct {
 	Views []View
 	// Columns resolves column references. Those that are missing are not understood.
 	Columns map[*pg.ColumnRef]*Column
+	// Returned has those of the missing that PostgreSQL 18 takes for the old or new row of a RETURNING list, or for one of its columns.
+	Returned map[*pg.ColumnRef]bool
 	// Positions has the items of ORDER BY, GROUP BY and DISTINCT ON that name one of their query's Outputs.
 	Positions map[*pg.Node]int
 	// Doubts are the names of fields that may be calls instead. Only PostgreSQL can tell.

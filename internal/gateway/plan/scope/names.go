@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -101,6 +102,27 @@ func (b *binder) reference(f *frame, ref *pg.ColumnRef) {
 	case name != "":
 		b.unqualified(f, ref, name)
 	}
+	if b.Columns[ref] == nil && f.returns(parts) {
+		if b.Returned == nil {
+			b.Returned = map[*pg.ColumnRef]bool{}
+		}
+		b.Returned[ref] = true
+	}
+}
+
+// returns reports whether a name is one of Statement.Returned.
+func (f *frame) returns(parts []string) bool {
+	if parts[0] != "old" && parts[0] != "new" || len(parts) > 2 || sqltext.Version() < 18 || f.source(parts[0]) != nil {
+		return false
+	}
+	for f != nil && !f.returning {
+		f = f.outer
+	}
+	if f == nil {
+		return false
+	}
+	column, target := append(parts, "")[1], f.query.Target
+	return column == "" || target.Open || target.field(column) != nil || slices.Contains(routine.SystemColumns, column)
 }
 
 // anything covers a name that could mean any column in sight.

@@ -11,7 +11,7 @@ const maxRenewals = 2
 // renewable reports whether a call's statement would get a later snapshot if it were sent again.
 func (a *Attempt) renewable(c *Call) bool {
 	r, w := c.Run, &c.Run.wave
-	if w.sight != shared || c.changes || c.Prefix > 0 || a.renewals >= maxRenewals {
+	if w.sight != shared || c.changes || c.Prefix > 0 || a.isFixed() || a.renewals >= maxRenewals {
 		return false
 	}
 	if a.level == ReadCommitted && !r.Statements[w.from].Joined {

@@ -1,24 +1,17 @@
 package calls
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/sluicedb/sluice/test/testcluster"
-)
-
-// PostgreSQL checks the key first, and gives 23503.
 func TestADeferredKeyWhoseParentALaterTriggerMakes(t *testing.T) {
-	s := testcluster.Start(t, testcluster.Options{Shards: 2}).Session(t, 0)
+	s := openBank(t, cluster)
 	s.RunEach("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (k int, parent int REFERENCES parents INITIALLY DEFERRED)",
 		"SELECT create_distributed_table('parents', 'id'), create_distributed_table('children', 'k')",
 		"CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parents VALUES (NEW.parent); RETURN NULL; END'",
 		"CREATE CONSTRAINT TRIGGER adopt AFTER INSERT ON children INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION adopt()")
 	s.Run("BEGIN; INSERT INTO children VALUES (1, 7)")
-	_, err := s.Try("COMMIT")
-	testcluster.KnownBug(t, "deferred-key-passes-for-later-parent", err == nil)
+	s.Fails("23503", "COMMIT")
 }
 
-// PostgreSQL numbers the rows as their statements ran.
 func TestDeferredTriggersThatMakeNoCalls(t *testing.T) {
 	s := openBank(t, cluster)
 	s.RunEach("CREATE TABLE trail (id int, n serial); SELECT create_distributed_table('trail', 'id')",
@@ -28,6 +21,17 @@ func TestDeferredTriggersThatMakeNoCalls(t *testing.T) {
 		s.Run("UPDATE accounts SET balance = 1 WHERE id = %d", i%accounts)
 	}
 	s.Run("COMMIT")
-	testcluster.KnownBug(t, "deferred-triggers-without-calls",
-		s.Int("SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY n) - 1 AS turn FROM trail) fired WHERE id <> mod(turn, 8)") > 0)
+	s.Want("0", "SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY n) - 1 AS turn FROM trail) fired WHERE id <> mod(turn, 8)")
+}
+
+// The triggers of turns are on a table that all transactions share.
+func TestDeferrableTriggersComeAndGoBesideAnOpenTransaction(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	const trigger = "CREATE CONSTRAINT TRIGGER idle AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION idle()"
+	s.RunEach("CREATE TABLE notes (id int); SELECT create_distributed_table('notes', 'id')",
+		"CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'", trigger,
+		"BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT transfer(1, 2, 5), transfer(3, 4, 5)")
+	other.RunEach("SET lock_timeout = '20s'", "DROP TRIGGER idle ON notes", trigger)
+	s.RunEach("INSERT INTO notes SELECT generate_series(1, 20)", "COMMIT")
+	s.Want("800|0|0", audit)
 }

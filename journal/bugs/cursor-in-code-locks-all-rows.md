@@ -1,0 +1,25 @@
+# A loop or cursor in stored code locks all its rows
+
+**This is open for some queries.** Found by a model testing stored code across shards.
+
+**How it showed.** A function fetched one job from a cursor with `FOR UPDATE SKIP LOCKED`. Other workers then found none.
+
+**Cause.** A call's query runs to its end before the code gets a row.
+
+**Fix.** The query runs without its locks, and gives each row's key. As the code fetches, a further call runs the query for that key, with its locks and conditions. After 32 rows each such call takes more keys, up to a 32nd of those before.
+
+**The first fix** was [taken back](../variants/late-cursor-locks.patch). Its second query was read under the search path of the `FETCH`, and so could return another schema's rows. Now it has the settings of the `OPEN`. Functions that wait for their row had the same fault, and get their schema's name. That revert had also removed the refusal of a writing function behind a view or operator, which then ran for all rows. It is back.
+
+**Holes in the second.** A model trying it got 42501 for a role with no right to the key, and 42883 for a key with a collation. Such queries lock all their rows again.
+
+**Not built.**
+
+| Idea | Why not |
+| --- | --- |
+| The same for a query with `LIMIT` | Rows that are skipped do not count, so the first query would have to read all that match. A job queue would be scanned for each job. |
+| The same for any join or subquery | The second query must see the tables that it does not lock as the first did. That holds only at `REPEATABLE READ`, and if the statement writes none of them. |
+| Cursors on the shards | They would have to outlive the calls' savepoints, on a backend that is itself waiting. |
+
+**Tests.** `locks_test.go` in `test/calls`, and `calling_fetches.sql` in `test/sql`. `TestTheLocksOfACursorWithALimit` is expected to fail.
+
+**Cost and what is left.** A loop that goes through 10,000 sorted rows on four shards took 27 s in place of 12.5 s, in one run each on a crowded machine. A row that the code itself updates before fetching it comes with its new values, where PostgreSQL skips it.

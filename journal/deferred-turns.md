@@ -1,0 +1,32 @@
+# The order of deferred triggers and keys
+
+PostgreSQL has one queue of deferred events. Here each shard has its own, and only `SET CONSTRAINTS` can fire one. At first only triggers that call waited for a turn, and keys came last. That [stored wrong counts](bugs/local-deferred-trigger-overtakes.md), and [accepted rows](bugs/deferred-key-passes-for-later-parent.md) that PostgreSQL rejects.
+
+## Who waits
+
+| Way | Verdict |
+| --- | --- |
+| Each deferrable trigger's body asks for its turn, by a note of its row's batch | The first design, extended. PostgreSQL's own checks have no body, so a check would overtake the trigger that makes its parent. The notes were also [inexact](bugs/deferred-triggers-lose-order.md) beyond 1,000 rows. |
+| A hidden twin of each trigger, on the user's table | It would be pending where the user's event is not, and so stop `ALTER TABLE`. |
+| One event for each statement, on a table of Sluice's | Its row carries the batch, and it covers checks. But `SET CONSTRAINTS name` would either leave it out, or use it up for the other constraints. |
+| The same, with one trigger for each constraint, as part of that | Chosen. Whatever is named brings its own turns. |
+
+Those triggers are written straight to `pg_trigger`. `CREATE TRIGGER`, or a dependency that drops them, would wait for every open transaction that has queued a turn.
+
+## Keys
+
+Within a deferred trigger a key must [still be deferred](bugs/deferred-trigger-finds-keys-immediate.md), yet its earlier checks must fire in the same pass. `SET CONSTRAINTS` chooses all its events before it fires the first. So the first turn defers the keys again.
+
+That takes knowing which were deferred, and PostgreSQL tells nobody. I began with a log of each `SET CONSTRAINTS` in the gateway. But a row without a batch does it: the turns that fire at once are those of the immediate constraints.
+
+A key across shards only leaves a note when it is due. A trigger's statement that could mend the violation is therefore a call, before which the gateway checks the notes.
+
+A deferred global key stays last. A swap's first claim, taken in its turn, would meet the entry that the second statement has yet to release. That gave a false 23505 beside any trigger that calls, so a client's `SET CONSTRAINTS ALL IMMEDIATE` now fires such triggers first too.
+
+## Sequences
+
+The test of serial numbers still failed for 18 of 64 rows. A statement that has drawn many values is given a run of them, and `SET CONSTRAINTS` is one statement through all its turns. A run now ends with its batch.
+
+## Cost
+
+Shards that take turns fire one at a time. On four shards and a crowded machine, an insert of 100,000 rows with a local deferred trigger took 13.6 s in place of 2.9 s. So the events of a transaction's only such statement take no turns, unless they call. With several statements the cost stays.

@@ -1,0 +1,16 @@
+# Tests that failed by chance
+
+Several tests failed now and then on a machine at a load of about 200. Most were blamed on the machine at first. Running one test beside 8 to 24 busy loops on four cores, each in a process session of its own, brought the failures back within minutes. Cutting a time limit to a millisecond, or widening a window with a pause, then found their siblings.
+
+| Test | At fault | What was done |
+| --- | --- | --- |
+| `AGatewayKeepsToItsBoundsOnMemory` | Product | [Links](bugs/slow-peer-breaks-link.md) |
+| `TransactionsOnTheirOwnRowsNeverRestart` | Product | [The snapshot after a lock](bugs/slow-snapshot-after-lock-restarts.md), and [others' savepoints](bugs/trigger-blamed-for-others-savepoint.md) |
+| `SortsTogetherLeaveTheReserve` | Product | [A new shard's setup](bugs/setup-served-before-it-was-durable.md) |
+| `DamagedMemberCopiesAnew` | Test | It switched to a damaged member, which may find the damage before it serves. The switch now comes first. |
+| `NoReadSeesPartOfATransfer` | Test | It started one cluster after another. `sluice verify --reads` keeps one until the same count is reached. |
+| `SwitchesAndARollingRestartLoseNothing` | Test | If its sale ended first, it began again with one twice as long. It now goes on in the next sale, and repeats only the step that the last did not cover. |
+| `WritersPassAFirstSplitThatWaitsForATable` | Unknown | It and the next passed 3 of 3 beside 24 loops, with links mended. A broken link would have ended the work whose wait they poll for. They now fail at once with its error. |
+| `ASplitAtTheEndOfAGlobalKeysBuild` | Test | In a later gate its build ended well, without waiting. The test locks a shard's rows straight after a client has inserted them, and a participant commits only after the client has heard, so it can lock none. With no row locked it fails with the same words. It now waits for the rows. |
+| `AHungArchiveDoesNotFillASharedDisk` | Unknown | It passed 4 of 4 beside 8 loops, and is unchanged. |
+| `PreparedTransactionsDrainBehindSlowLinks` | The machine | It demands a failover within 8 s under 1,600 sessions. It is unchanged, and needs cores of its own. |

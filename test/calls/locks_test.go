@@ -1,0 +1,46 @@
+package calls
+
+import "testing"
+
+func TestCodeLocksOnlyTheRowsThatItFetches(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	s.RunEach("INSERT INTO accounts SELECT generate_series(8, 99), 100",
+		`CREATE FUNCTION by_cursor(low int, OUT x int) LANGUAGE plpgsql AS $$
+			DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id >= low ORDER BY id FOR UPDATE SKIP LOCKED; BEGIN OPEN c; FETCH c INTO x; CLOSE c; END $$`,
+		`CREATE FUNCTION by_cursor_loop(low int) RETURNS int LANGUAGE plpgsql AS $$
+			DECLARE c CURSOR FOR SELECT id FROM accounts WHERE id >= low ORDER BY id FOR UPDATE; BEGIN FOR r IN c LOOP RETURN r.id; END LOOP; END $$`,
+		`CREATE FUNCTION by_loop(low int, OUT x int) LANGUAGE plpgsql AS $$
+			BEGIN FOR x IN SELECT id FROM accounts WHERE id >= low ORDER BY id FOR UPDATE LOOP EXIT; END LOOP; END $$`,
+		`CREATE FUNCTION by_join(low int, OUT x int) LANGUAGE plpgsql AS $$ DECLARE c refcursor; BEGIN
+			OPEN c FOR SELECT id FROM accounts a JOIN accounts b USING (id) WHERE id >= low ORDER BY id FOR UPDATE; FETCH c INTO x; CLOSE c; END $$`,
+		`CREATE FUNCTION by_subquery(low int, OUT x int) LANGUAGE plpgsql AS $$ BEGIN
+			FOR x IN SELECT id FROM accounts a WHERE id >= low AND NOT EXISTS (SELECT FROM legs WHERE account = a.id) ORDER BY id FOR UPDATE LOOP EXIT; END LOOP; END $$`)
+	next := map[string]string{"by_cursor": "6", "by_cursor_loop": "6", "by_loop": "15", "by_join": "6"}
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		for function, next := range next {
+			s.Run("BEGIN ISOLATION LEVEL " + level)
+			s.Want("5", "SELECT "+function+"(5)")
+			other.Want(next, "SELECT by_cursor(5)")
+			// This waits until every shard has freed the rows.
+			s.RunEach("ROLLBACK", "UPDATE accounts SET balance = 100")
+		}
+		next["by_subquery"] = "15"
+	}
+}
+
+func TestARowThatChangesBeforeItIsFetchedIsCheckedAgain(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	s.Run(`CREATE FUNCTION rich() RETURNS SETOF accounts LANGUAGE plpgsql AS $$
+		DECLARE c CURSOR FOR SELECT * FROM accounts WHERE id < 4 AND balance >= 100 ORDER BY id FOR UPDATE;
+		BEGIN FOR r IN c LOOP RETURN NEXT r; EXIT WHEN r.id = 3; END LOOP; END $$`)
+	other.RunEach("BEGIN", "UPDATE accounts SET balance = 150 WHERE id = 1", "UPDATE accounts SET balance = 50 WHERE id = 2")
+	s.Run("BEGIN ISOLATION LEVEL READ COMMITTED")
+	id := s.ID()
+	rich := s.Start("SELECT string_agg(r::text, '') FROM rich() r")
+	join(t, cluster, 0).AwaitBlocked(id)
+	other.Run("COMMIT")
+	if got, err := rich(); got != "(0,100)(1,150)(3,100)" || err != nil {
+		t.Errorf("got %q and %v", got, err)
+	}
+	s.Run("COMMIT")
+}
