@@ -19,6 +19,8 @@ const (
 	lookEvery = time.Second
 	// leastIdle is the share of a lane that must be idle for another cluster to start there, whatever the weights say.
 	leastIdle = 0.15
+	// trustedFor is how many CPU-seconds of evidence it takes to half believe that the machine is slower than the weights' was.
+	trustedFor = 200
 )
 
 // machine is the processors, cut into lanes. A batch and all that it starts stay in their lane, so a greedy one starves no other lane.
@@ -26,6 +28,8 @@ type machine struct {
 	lanes []*lane
 	fill  float64
 	times processorTimes
+	// planned and used are the CPU-seconds of the batches that have ended.
+	planned, used float64
 }
 
 type lane struct {
@@ -65,10 +69,11 @@ func newMachine(cores []int, fill float64) *machine {
 type booking struct {
 	batch
 	lanes []*lane
+	took  weight
 }
 
 // runAll calls run for each batch as soon as it fits, and returns when all calls have. It starts none once ctx has ended.
-func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, []int)) {
+func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, []int) weight) {
 	ended, looks := make(chan booking), time.Tick(lookEvery)
 	for running := 0; ; {
 		var admitted []booking
@@ -77,7 +82,7 @@ func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, [
 		}
 		for _, b := range admitted {
 			go func() {
-				run(b.batch, b.cores())
+				b.took = run(b.batch, b.cores())
 				ended <- b
 			}()
 		}
@@ -87,7 +92,7 @@ func (m *machine) runAll(ctx context.Context, waiting []batch, run func(batch, [
 		select {
 		case b := <-ended:
 			running--
-			m.count(b, -1)
+			m.end(b)
 		case <-looks:
 			m.look(readProcessorTimes())
 		}
@@ -113,7 +118,7 @@ func (m *machine) admit(waiting []batch) (admitted []booking, left []batch) {
 			open, left = open[min(wanted, len(open)):], append(left, b)
 			continue
 		}
-		admitted = append(admitted, booking{b, fitting[:wanted]})
+		admitted = append(admitted, booking{batch: b, lanes: fitting[:wanted]})
 		m.count(admitted[len(admitted)-1], 1)
 	}
 	return admitted, left
@@ -123,7 +128,18 @@ func (m *machine) fits(b batch, l *lane) bool {
 	return l.batches == 0 || m.need(b, l) <= m.room(l) && (!l.busy || !b.program.servers)
 }
 
-func (m *machine) room(l *lane) float64 { return m.fill*float64(len(l.cores)) - l.booked }
+func (m *machine) room(l *lane) float64 { return m.fill*float64(len(l.cores))/m.slowness() - l.booked }
+
+// slowness is how many times their weights the tests take here. Their deadlines do not stretch, so a slow machine runs fewer at once.
+// It is capped, so that the run still ends within CI's limit.
+func (m *machine) slowness() float64 {
+	return min(max(1, (m.used+trustedFor)/(m.planned+trustedFor)), 1.6)
+}
+
+func (m *machine) end(b booking) {
+	m.planned, m.used = m.planned+b.weight.cpu, m.used+b.took.cpu
+	m.count(b, -1)
+}
 
 func (m *machine) need(b batch, l *lane) float64 {
 	whole := m.fill * float64(len(l.cores))

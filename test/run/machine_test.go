@@ -51,3 +51,20 @@ func TestABusyLaneTakesNoFurtherCluster(t *testing.T) {
 		t.Errorf("it took %d batches, then %d, then %d", len(admitted), len(whileBusy), len(onceIdle))
 	}
 }
+
+func TestASlowMachineRunsFewerBatchesAtOnce(t *testing.T) {
+	for took, want := range map[float64]int{5000: 6, 10000: 6, 12000: 5, 90000: 4} {
+		m := newMachine([]int{0, 1, 2, 3}, 0.8)
+		first, _ := m.admit([]batch{{program: &program{servers: true}, weight: weight{10000, 10000}}})
+		first[0].took.cpu = took
+		m.end(first[0])
+		waiting := slices.Repeat([]batch{{program: &program{servers: true}, weight: weight{2, 1}}}, 10)
+		for range 10 {
+			m.look(nil)
+			_, waiting = m.admit(waiting)
+		}
+		if got := m.lanes[0].batches; got != want {
+			t.Errorf("after 10,000 CPU-seconds took %v, a lane has %d batches, and not %d", took, got, want)
+		}
+	}
+}

@@ -72,7 +72,11 @@ func run(ctx context.Context, names []string) error {
 
 	batches := schedule(programs, known)
 	results := newReport(os.Stdout, batches, known)
-	newMachine(allowedCores(), *fill).runAll(ctx, batches, func(b batch, cores []int) { results.add(b.run(ctx, cores)) })
+	newMachine(allowedCores(), *fill).runAll(ctx, batches, func(b batch, cores []int) weight {
+		o := b.run(ctx, cores)
+		results.add(o)
+		return o.total
+	})
 	if *record != "" {
 		if err := known.write(*record); err != nil {
 			log.Print(err)

@@ -161,7 +161,7 @@ func (c *Cluster) Close(keep bool) error {
 	defer c.releasePorts()
 	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races(), c.panics())
 	if keep {
-		fmt.Fprintln(os.Stderr, "the cluster's logs and data are in", c.Dir)
+		fmt.Fprintf(os.Stderr, "%sthe cluster's logs and data are in %s\n", c.lastWarnings(), c.Dir)
 		return err
 	}
 	return errors.Join(err, os.RemoveAll(c.Dir))
