@@ -6,4 +6,6 @@
 
 **Cause.** `carryRolesBack` compares with the roles that the cluster had at the switch. The last release did not note them, so all count as changed.
 
-**Not fixed.** Without that note, nothing says which side has the later password. Sending none would revive one that was replaced on the cluster.
+**Fix.** This was first left open, since nothing seemed to say which side has the later password, and sending none would revive one that was replaced on the cluster. But that release did note the old server's roles. Where those are unchanged, the cluster's are the later ones. Where they have changed, `--back` stops with an obstacle.
+
+**Test.** `TestTheWayBackFromTheLastReleasesSwitchKeepsNewerPasswords`.

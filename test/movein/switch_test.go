@@ -128,6 +128,23 @@ func TestAnImportOfTheLastReleaseGoesOn(t *testing.T) {
 	cluster.Want("0", traces)
 }
 
+func TestTheWayBackFromTheLastReleasesSwitchKeepsNewerPasswords(t *testing.T) {
+	m, old, cluster := start(t, "CREATE ROLE here LOGIN PASSWORD 'first'; CREATE ROLE there LOGIN PASSWORD 'first'", "")
+	m.must("--switch")
+	cluster.Run("UPDATE sluice_import.state SET script = (script::jsonb - 'ClusterRoles')::json")
+	const password = "SELECT rolpassword FROM pg_authid WHERE rolname = '%s'"
+	old.Run("ALTER ROLE here PASSWORD 'second'")
+	second := old.Run(password, "here")
+	cluster.Run("ALTER ROLE there PASSWORD '%s'", second)
+	m.fails("--back", "overwriting role here")
+	old.Want(second, password, "here")
+
+	cluster.Run("ALTER ROLE here PASSWORD '%s'", second)
+	m.must("--back", "--accept", "overwriting role here")
+	old.Want(second, password, "here")
+	old.Want(second, password, "there")
+}
+
 func TestTheLimitsOfASequenceGoBack(t *testing.T) {
 	m, old, cluster := start(t, "CREATE SEQUENCE s MAXVALUE 2 CYCLE", "")
 	m.must("--switch")

@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -46,10 +47,32 @@ func (j *job) carryRolesBack(ctx context.Context) error {
 	if len(changes) == 0 {
 		return nil
 	}
+	if j.state.Script.ClusterRoles == nil {
+		if err := j.refuseOverwriting(ctx, changes); err != nil {
+			return err
+		}
+	}
 	// The record is on the other side, and so comes second. Each change can be made twice.
 	if err := j.changeRoles(ctx, j.old, changes, func(context.Context) error { return nil }); err != nil {
 		return err
 	}
 	j.state.Script.ClusterRoles = lines
 	return j.save(ctx)
+}
+
+// refuseOverwriting is for a switch that noted only the old server's roles, as those of 0.5.0 did. All of the cluster's then count
+// as changed, which is harmless unless the old server's have changed too.
+func (j *job) refuseOverwriting(ctx context.Context, changes []roleLine) error {
+	lines, _, err := j.readRoles(ctx)
+	if err != nil {
+		return err
+	}
+	var obstacles []obstacle
+	for _, own := range roleChanges(j.state.Script.Roles, lines) {
+		o := obstacle{"overwriting " + own.Subject, own.Subject + ": the old server has had a change since the switch, which the cluster's passwords and settings may replace"}
+		if slices.ContainsFunc(changes, func(c roleLine) bool { return c.Subject == own.Subject }) && !slices.Contains(obstacles, o) {
+			obstacles = append(obstacles, o)
+		}
+	}
+	return j.refuse(obstacles)
 }
