@@ -53,6 +53,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [backlogs](backlogs.md) | Why did a row's queue lengthen its own holds? |
 | | [additive](additive.md) | How is an addition answered without its lock, and what must come after the lock? |
 | | [admission](admission.md) | Where does new work wait under overload, and when is it refused? |
+| | [bulkhead](bulkhead.md) | What keeps the transactions that wait for one bad shard from stopping the rest? |
 | | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
 | | [refusals](refusals.md) | When do refusals begin, and why did 10,000 sessions cost so much? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |

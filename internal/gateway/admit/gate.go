@@ -112,7 +112,7 @@ func (g *Gate) line(shard int) *line {
 	defer g.mu.Unlock()
 	lines := slices.Clip(*g.lines.Load())
 	for len(lines) <= shard {
-		lines = append(lines, &line{window: newWindow(g.bounds)})
+		lines = append(lines, &line{shard: len(lines), window: newWindow(g.bounds)})
 	}
 	g.lines.Store(&lines)
 	return lines[shard]

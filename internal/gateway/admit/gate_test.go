@@ -389,3 +389,20 @@ func TestSaturationWithoutDelayHoldsNothingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestThoseWhoWaitForAStragglerLeaveOtherWindows(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		var here, elsewhere Place
+		s.gate.Enter(&here, 0, New)
+		s.gate.Enter(&elsewhere, 1, New)
+		for range 2 {
+			here.WaitsFor(0)
+			elsewhere.WaitsFor(0)
+		}
+		if flying := s.gate.State().Flying; flying != 1 {
+			t.Errorf("%d count", flying)
+		}
+		here.Leave()
+		elsewhere.Leave()
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 // line is the way to one shard: its window, and the queues before it.
 type line struct {
+	shard         int
 	reads, others delays
 	trips         trips
 	wire          wire
@@ -66,15 +67,33 @@ func (p *Place) Leave() {
 			l.served++
 			next.served = true
 		}
-		if p.admitted >= l.oldest {
-			l.count(p.admitted, -1)
-			l.serve()
-		}
+		l.discount(p)
 	case p.verdict != nil:
 		i := slices.Index(*p.queue, p)
 		*p.queue = slices.Delete(*p.queue, i, i+1)
 	}
 	*p = next
+}
+
+// WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then no longer counts in the window of another shard.
+func (p *Place) WaitsFor(shard int) {
+	l := p.line
+	if l == nil || l.shard == shard {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.passed {
+		l.discount(p)
+	}
+}
+
+func (l *line) discount(p *Place) {
+	if p.admitted >= l.oldest {
+		l.count(p.admitted, -1)
+		p.admitted = l.oldest - 1
+		l.serve()
+	}
 }
 
 func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {

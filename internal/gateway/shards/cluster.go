@@ -51,6 +51,7 @@ type peer struct {
 	links   [lanes]atomic.Pointer[Link]
 	lookups lookupQueue
 	verdict verdict
+	conduct conduct
 }
 
 // Cluster is a gateway's view of the shards.
@@ -63,7 +64,8 @@ type Cluster struct {
 	// peers is by shard. It only grows, under mu.
 	peers atomic.Pointer[[]*peer]
 	// unserved counts pulses, so that time for which the gateway was paused does not count.
-	unserved atomic.Int64
+	unserved   atomic.Int64
+	straggling atomic.Bool
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp

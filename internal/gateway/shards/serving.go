@@ -45,17 +45,26 @@ func (c *Cluster) probe(shard int, v *verdict) {
 	v.nextProbe.Store(int64(alarm.Now() + probeInterval))
 }
 
-// ServingFrom picks a shard for work that any can do: near if that serves or none does, else the next that does.
+// ServingFrom picks a shard for work that any can do: the first from near on that serves and does not straggle,
+// else the first that serves, else near.
 func (c *Cluster) ServingFrom(near int) int {
-	if c.Count() == 1 || c.serves(near) {
+	if c.Count() == 1 || c.serves(near) && !c.Straggles(near) {
 		return near
 	}
-	for i := 1; i < c.Count(); i++ {
-		if shard := (near + i) % c.Count(); c.serves(shard) {
+	slow := -1
+	for i := range c.Count() {
+		switch shard := (near + i) % c.Count(); {
+		case !c.serves(shard):
+		case !c.Straggles(shard):
 			return shard
+		case slow < 0:
+			slow = shard
 		}
 	}
-	return near
+	if slow < 0 {
+		return near
+	}
+	return slow
 }
 
 // FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it serves, else one from near on.

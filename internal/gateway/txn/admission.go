@@ -108,16 +108,22 @@ func (t *Txn) awaitVerdict(verdict <-chan error, shard int) error {
 }
 
 // report tells admission what an answer says of its shard. A gateway that is short of processors congests every shard.
-func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) {
+// It returns the delay for which the shard is to blame, or zero if it cannot tell.
+func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) (delay time.Duration) {
 	s := admit.Sample{Read: c.OnlyReads(), Queued: done.Queued, Strain: max(done.Strain, strain.Now())}
 	if waitedForRow := done.Row != 0; !waitedForRow && !c.Large() {
 		// A wait for a disk or a standby is no sign that processors are short, and holding reads back would not end it.
 		s.Wire = time.Since(epoch) - c.SentAt - done.Stay.Total()
 		s.Trip = s.Wire + done.Stay.Of(trace.BackendQueue) + done.Stay.Of(trace.Backend)
+		delay = s.Wire + done.Stay.Of(trace.Durability) + done.Stay.Of(trace.Confirmation)
+		if done.Strain == strain.Saturated && c.Brief() {
+			delay += done.Stay.Of(trace.Backend) + done.Stay.Of(trace.Prepare) + done.Stay.Of(trace.Commit)
+		}
 	}
 	m.config.Gate.Report(shard, s)
 	m.bulk.Report(shard, s)
 	if !c.Large() {
 		m.pacer.Report(s.Strain)
 	}
+	return delay
 }

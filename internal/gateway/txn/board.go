@@ -83,9 +83,25 @@ func (b *board) survey(now time.Duration, agedBefore uint64) (s survey) {
 	return s
 }
 
+// wakeAll has every transaction that waits look again.
+func (b *board) wakeAll() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, page := range b.pages {
+		for i := range page {
+			if t := page[i].txn; t != nil {
+				t.signal()
+			}
+		}
+	}
+}
+
 // sweep runs ten times a second, and returns the oldest snapshot in use.
 // It also serves as every attempt's timer, since their deadlines are distant and seldom reached.
 func (m *Manager) sweep() timestamp.Timestamp {
+	if m.config.Shards.FindStragglers() {
+		m.board.wakeAll()
+	}
 	var agedBefore uint64
 	if last := m.config.Oracle.Last().Elapsed(); time.Since(m.board.pinnedAt) >= shardwire.PinAfter {
 		m.board.pinnedAt = time.Now()

@@ -41,6 +41,7 @@ func (t *Txn) Commit() error {
 		}
 	}
 	t.place.Leave()
+	t.endPass()
 	t.noteHabit(true)
 	t.reuse.giveBack()
 	return nil
@@ -115,6 +116,7 @@ func (t *Txn) abort(cause error) error {
 	t.core.Abort(cause)
 	t.unlock()
 	t.awaitEnd()
+	t.endPass()
 	t.noteHabit(false)
 	doubt := t.core.Doubt()
 	for len(t.active) > 0 {

@@ -34,6 +34,7 @@ func (t *Txn) Retry(cause error) error {
 	t.mu.Lock()
 	t.configure()
 	pause, left, again := t.core.Backoff(restart)
+	patience := t.core.Patience()
 	lethal := t.core.Lethal()
 	t.unlock()
 	if lethal != nil {
@@ -50,6 +51,8 @@ func (t *Txn) Retry(cause error) error {
 			return err
 		}
 		again = err == nil && (t.out == nil || t.out.Rewind())
+	} else if restart.Cause == attempt.Straggler {
+		_ = t.backOff(restart, time.Millisecond, patience) // whatever ends the wait, the transaction must run again
 	}
 	if !again {
 		t.place.Leave()
@@ -79,7 +82,7 @@ func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) 
 	if pause == 0 {
 		return t.interrupted()
 	}
-	if restart.Cause == attempt.Outage {
+	if restart.Cause == attempt.Outage || restart.Cause == attempt.Straggler {
 		defer t.waited(trace.Failover, restart.Shard, time.Now())
 	} else {
 		defer t.waited(trace.Backoff, trace.NoShard, time.Now())
@@ -90,7 +93,10 @@ func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) 
 		if !alarm.Sleep(ctx, pause/2+rand.N(pause)) {
 			return restart
 		}
-		if restart.Cause != attempt.Outage {
+		switch {
+		case restart.Cause == attempt.Straggler && !t.awaitRecovery(ctx, restart.Shard):
+			return restart
+		case restart.Cause != attempt.Outage && restart.Cause != attempt.Straggler:
 			return nil
 		}
 		if _, err := cluster.Link(ctx, restart.Shard, shards.Short); err != nil {

@@ -30,6 +30,9 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	// Each wait comes while the attempt holds the least.
 	err := t.link(&r.core.Batch)
 	if err == nil {
+		err = t.makeWayFor(&r.core.Batch)
+	}
+	if err == nil {
 		err = t.announce(&r.core.Batch)
 	}
 	if err == nil && !t.Started() && r.core.Runs() {
@@ -107,9 +110,11 @@ func (t *Txn) connect(lane shards.Lane, missing []int) error {
 		limit = lockedPatience
 	}
 	defer t.waited(trace.Failover, missing[0], time.Now())
+	t.place.WaitsFor(missing[0])
 	return t.block(limit, func(ctx context.Context) error {
 		var dialing errgroup.Group
 		for _, shard := range missing {
+			t.manager.config.Shards.Conduct(shard).Asked(shards.Now())
 			dialing.Go(func() error {
 				_, err := t.manager.config.Shards.Link(ctx, shard, lane)
 				switch {
@@ -123,6 +128,17 @@ func (t *Txn) connect(lane shards.Lane, missing []int) error {
 				return nil
 			})
 		}
-		return dialing.Wait()
+		dialed := make(chan error, 1)
+		go func() { dialed <- dialing.Wait() }()
+		for {
+			if err := t.makeWay(missing...); err != nil {
+				return err
+			}
+			select {
+			case err := <-dialed:
+				return err
+			case <-t.wake:
+			}
+		}
 	})
 }

@@ -145,6 +145,11 @@ func (p *peer) Receive(kind link.Kind, payload []byte) {
 	case shardwire.KindRequest:
 		var r shardwire.Request
 		must(0, r.Decode(bytes.Clone(payload), p.Conn().Heard()))
+		if r.Role == "" { // the gateway's own probe of a quiet shard
+			p.succeed(&r)
+			p.Close()
+			return
+		}
 		p.note(describe(&r))
 		script.Lock()
 		on := p.stage.on

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/straggler"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
@@ -58,8 +59,8 @@ func (e *env) Open(s *attempt.Stream, bulk bool) (attempt.Port, uint64, error) {
 	if l == nil {
 		return nil, 0, link.ErrBroken
 	}
-	r := &receiver{txn: (*Txn)(e), stream: s}
-	return &r.port, l.Term, r.port.Open(e.manager.proofs, provedLink{l}, r)
+	r := &receiver{txn: (*Txn)(e), stream: s, conduct: e.manager.config.Shards.Conduct(s.Shard)}
+	return r, l.Term, r.port.Open(e.manager.proofs, provedLink{l}, r)
 }
 
 // provedLink is a link as package proof sees it.
@@ -108,12 +109,23 @@ func (e *env) Ticked(serial uint64, tick timestamp.Timestamp) {
 	t.core.Ticked(serial, tick)
 }
 
-// receiver turns one stream's messages into rows for the session and events for the attempt.
+// receiver turns one stream's messages into rows for the session and events for the attempt. It is also the stream's attempt.Port.
 type receiver struct {
-	txn    *Txn
-	stream *attempt.Stream
-	port   proof.Stream
+	txn     *Txn
+	stream  *attempt.Stream
+	port    proof.Stream
+	conduct *straggler.Shard
 }
+
+func (r *receiver) Send(m link.Message) {
+	if _, asks := m.(*shardwire.Request); asks {
+		r.conduct.Asked(shards.Now())
+	}
+	r.port.Send(m)
+}
+
+func (r *receiver) SendLast(m link.Message) { r.port.SendLast(m) }
+func (r *receiver) Close()                  { r.port.Close() }
 
 // Receive implements link.Handler.
 func (r *receiver) Receive(kind link.Kind, payload []byte) {
@@ -160,7 +172,7 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	done.Stay.Add(trace.Confirmation, r.port.Waited())
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
-	m.report(r.stream.Shard, c, &done)
+	r.conduct.Answered(m.report(r.stream.Shard, c, &done))
 	m.paceBeats(done.Strain)
 	r.txn.path.Trip(r.stream.Shard, c.SentAt, time.Since(epoch), &done.Stay)
 	r.txn.large = r.txn.large || c.Large()

@@ -77,6 +77,8 @@ type Txn struct {
 	streamed bool
 	// resume is set from Idle until Resume.
 	resume func()
+	// returnPass is set while the attempt may wait for a straggler, whatever it keeps.
+	returnPass func()
 
 	interrupt atomic.Pointer[error]
 	// troubled says that a call of this attempt may have failed.

@@ -166,6 +166,11 @@ func (t *Txn) wait() error {
 		t.nap(grace)
 		return nil
 	}
+	if err := t.makeWay(); err != nil {
+		if t.holds(func() bool { return t.core.Interrupt(err) }) {
+			return err
+		}
+	}
 	var due time.Time
 	if t.out != nil && t.core.OnlyReads() {
 		due = t.out.Due()

@@ -76,6 +76,16 @@ func (c *Call) Matters() bool {
 // OnlyReads reports whether the call leaves nothing on its shard.
 func (c *Call) OnlyReads() bool { return c.request.Then == shardwire.Release && !c.changes }
 
+// Brief reports whether the call's statements each use one row, named by its key, and run no code.
+func (c *Call) Brief() bool {
+	for i := range c.request.Statements {
+		if a := &c.request.Statements[i].Access; !a.Pointed() || !a.NoCode() {
+			return false
+		}
+	}
+	return true
+}
+
 // Large reports whether the call was expected to have a large result.
 func (c *Call) Large() bool { return c.request.Flags.Has(shardwire.Bulk | shardwire.Large) }
 

@@ -22,7 +22,7 @@ var (
 type RestartError struct {
 	Err   *sqlerr.Error
 	Cause Cause
-	// Shard is the one to wait for, after an Outage.
+	// Shard is the one to wait for, after an Outage or a Straggler.
 	Shard int
 	Label Label
 	// Outdated says that the next run needs a later catalog.
@@ -39,6 +39,8 @@ const (
 	Contention
 	// Outage lasts until a shard has a primary again.
 	Outage
+	// Straggler lasts until a shard keeps up with the others again.
+	Straggler
 	// Split ends the wait for a split's deletion, so the time for retries begins again. Each half gives it once.
 	Split
 	// Permanent causes would meet any attempt with this id, or have used up its time.
@@ -85,6 +87,12 @@ func FinalRestart(reason string) error {
 func ShardLost(shard int, why any) error {
 	reason := fmt.Sprintf("shard %d is unavailable: %v", shard, why)
 	return &RestartError{Err: sqlerr.Restart(reason), Cause: Outage, Shard: shard, Label: LabelUnavailable}
+}
+
+// MadeWay returns the restart of an attempt that would have kept others from their backends while it waited for a shard.
+func MadeWay(shard int) error {
+	reason := fmt.Sprintf("shard %d is slow or unavailable, and others need the backends that this transaction kept meanwhile", shard)
+	return &RestartError{Err: sqlerr.Restart(reason), Cause: Straggler, Shard: shard, Label: LabelUnavailable}
 }
 
 func conflict(reason string) *RestartError {

@@ -292,7 +292,7 @@ func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok 
 		return 0, 0, false
 	}
 	// A retry that queues for its rows needs no pause, unless that has failed before.
-	if restart.Cause == Outage || h.tries > 0 {
+	if restart.Cause == Outage || restart.Cause == Straggler || h.tries > 0 {
 		pause = min(firstBackoff<<min(h.tries, 10), maxBackoff)
 	}
 	return pause, h.until - now, true

@@ -1,0 +1,52 @@
+# One bad shard costs only its own transactions
+
+## The problem
+
+An interactive transaction writes on shard A, and then on S. While S is down, frozen or slow it keeps a backend on A, and a place in A's window. A shard starts transactions on 96 backends, so 200 such transactions a second [stop A](bugs/down-shard-stops-healthy-ones.md) in half a second. Nothing tells the gateway at the first statement that the second will go to S.
+
+## Who must let go
+
+| Option | Verdict |
+| --- | --- |
+| Each gateway lets its share of a quarter of the backends wait for S | The first proposal. With 12 gateways that is under three each. At full size a failover has about 100 such waiters, but only two on any one shard, so it would restart most of them for nothing. |
+| Whoever has waited long on another shard, once A is short | It restarts those that wait for a lock or run a slow statement, with no fault. |
+| A takes a backend back when somebody needs it | A cannot tell a transaction that waits for S from one that waits for its client. |
+| **One that waits for a straggler, and whose own backend was taken while A was short** | Chosen. Answers already say whether over half of a shard's backends are in use. So waiters keep at most half, for any number of gateways, and no message changes. |
+
+Only the last was built. A few waiters get a pass, or a shard that is merely far away could never be used with one that is always busy.
+
+## The rerun
+
+A client that gets 40001 is back at once, and takes A's backend again. The proposal had a rerun wait for S first. But a rerun can only be guessed from its first statement, and a wrong guess makes a bystander wait for S.
+
+So **the 40001 itself waits**. The attempt rolls back at once, and its client hears of it when S has recovered. The client would have waited that long anyway, and one with three tries survives the outage.
+
+## What a straggler is
+
+It is judged ten times a second, against the median shard. An even overload or a slow gateway then makes none.
+
+- **Silence** counts only if a probe goes unanswered too, since a sound shard is silent while its requests wait for locks. The probe is a `SELECT`. A ping would miss a frozen PostgreSQL.
+- **The wait for a backend is left out.** With it A, whose backends were gone, looked slower than S.
+- **A statement's time** counts only for keyed statements on a saturated shard. Otherwise reports would make one.
+
+## The window
+
+The verdict takes 0.3 s, and A's window filled in half of that. So an attempt stops counting there as soon as it goes to a shard that has owed an answer for 20 ms. That is often wrong, and harmless: such an attempt is not using A.
+
+## Figures
+
+Three shards and one gateway had four cores of a crowded machine. Interactive transfers arrived at 150 a second between shards 0 and 2, and at 200 a second from 0 to 1, for 15 s of a fault on shard 1. "A tenth" stops its primary for 90 ms in each 100. Each figure is one run, and is of the transfers that never touch it.
+
+| Fault | Build | Served | p99 before, ms | p99 during |
+| --- | --- | --- | --- | --- |
+| Frozen, no standby | 961b8715 | 18% | 21 | never |
+| | Waiters make way | 100% | 10 | 53 |
+| A tenth | 961b8715 | 83% | 37 | never |
+| | Waiters make way | 100% | 11 | 183 |
+| | And leave the window early | 100% | 11 | 28 |
+
+## What is left
+
+- A starts up to 64 backends as the fault begins, and bystanders get the cold ones.
+- A transaction that must record a commit and has used no shard picks one by its session's number, bad or not.
+- Waiters keep their connections, so a pool that they share with others can run dry.

@@ -1,0 +1,66 @@
+package failover
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// Shard 0 starts transactions on 48 of its 64 backends, and is short of them from 32 on.
+func TestWaitersForADownShardLeaveBackendsToOthers(t *testing.T) {
+	const waiters, undisturbed = 48, 32
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1, ShardFlags: []string{"--max-backends=64"}})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE a (id int PRIMARY KEY, n int)", "SELECT create_distributed_table('a', 'id')",
+		"INSERT INTO a SELECT g, 0 FROM generate_series(1, 600) g")
+	var keys [2][]string
+	for shard := range keys {
+		keys[shard] = strings.Split(s.Run("SELECT g FROM generate_series(1, 600) g WHERE sluice.shard_of(g) = %d", shard), "; ")
+	}
+	const add = "UPDATE a SET n = n + 1 WHERE id = %s"
+	var sessions []testcluster.Session
+	for i := range waiters {
+		w := c.Session(t, 0)
+		w.RunEach("SET sluice.retry_timeout = '10min'", "BEGIN ISOLATION LEVEL READ COMMITTED")
+		w.Run(add, keys[0][i])
+		sessions = append(sessions, w)
+	}
+	primary := c.Primary(t, 1).Name
+	standby := slices.DeleteFunc(c.Members(1), func(n local.Node) bool { return n.Name == primary })[0].Name
+	testcluster.Check(t, c.Kill(standby, primary))
+	s.Run("SET sluice.retry_timeout = '1ms'")
+	s.Fails("40001", "SELECT n FROM a WHERE id = "+keys[1][0]) // so the gateway has no link left
+	s.Run("RESET sluice.retry_timeout")
+	var answers []func() (string, error)
+	for i, w := range sessions {
+		answers = append(answers, w.Start(add+"; COMMIT", keys[1][i]))
+	}
+
+	s.Run("BEGIN")
+	s.Run(add, keys[0][waiters])
+	s.Run(add, keys[0][waiters+1])
+	s.Run("COMMIT")
+
+	// Those that made way hear of it only when a rerun can succeed.
+	testcluster.Check(t, c.Start(standby))
+	restarted := 0
+	for i, answer := range answers {
+		_, err := answer()
+		if err == nil {
+			continue
+		}
+		testcluster.WantError(t, err, "40001")
+		if restarted++; i < undisturbed {
+			t.Errorf("waiter %d kept no scarce backend, and got %v", i, err)
+		}
+		sessions[i].Run("ROLLBACK")
+		sessions[i].Run("BEGIN; "+add+"; "+add+"; COMMIT", keys[0][i], keys[1][i])
+	}
+	if restarted == 0 {
+		t.Error("none made way")
+	}
+	s.Want("98|98", "SELECT sum(n), count(*) FROM a WHERE n > 0")
+}
