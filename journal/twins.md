@@ -1,7 +1,5 @@
 # Changing a placement while the table is in use
 
-*What this entry built is kept as [a patch](variants/online-placement.patch), and is not in the product.*
-
 **The problem.** A placement was final. The way out was a new table and `INSERT ... SELECT`, with writes stopped, and with every view, grant and foreign key made again. `create_distributed_table` itself locks a loaded table for about 4 s a million rows. The aim was a pause under 2 s at any size.
 
 ## The design

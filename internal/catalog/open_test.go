@@ -87,6 +87,7 @@ var reasons = map[string]string{
 	"fetch_value":        "it checks that the caller has drawn from the sequence",
 	"nextval":            "it checks the caller's rights on the identity's table",
 	"place_function":     "it checks that the caller owns the function",
+	"unplace_table":      "it checks that the caller owns the table",
 	"place_table":        "it checks that the caller owns the table",
 	"additive_columns":   "pg_seclabel shows the same",
 	"label_additive":     "it checks that the caller owns the table",

@@ -111,7 +111,10 @@ func (f *Function) widen(u Usage) bool {
 }
 
 // DistributionFunctions are the functions that declare placement. A statement that calls one is DDL.
-var DistributionFunctions = []string{"create_distributed_table", "create_reference_table", "create_distributed_function", "undistribute_table"}
+var DistributionFunctions = append([]string{"create_distributed_table", "create_reference_table", "create_distributed_function"}, ReplacementFunctions...)
+
+// ReplacementFunctions are those that can place a table while it is in use.
+var ReplacementFunctions = []string{"create_distributed_table_concurrently", "alter_distributed_table", "undistribute_table"}
 
 // Declares reports whether a function is one of those, or declares a column additive.
 func Declares(schema, name string) bool {

@@ -62,9 +62,8 @@ sluice bench pellbrook --sessions 128 --scale 0.005 --exports 0
 
 Runs are short and follow a restart, so caches are cold and figures are higher than in a long run. The unpatched build itself varies by about 10% each way.
 
-These features and gains in speed were built, and then set aside untested by others so that fixes could go first. [Their figures](../variant-figures.md) are of all four together.
+These features and gains in speed were built, and then set aside untested by others so that fixes could go first. [Their figures](../variant-figures.md) are of all three together, and of [online placement](../twins.md).
 
-- [online-placement](online-placement.patch), for 94b25c5b
 - [faster-nodes](faster-nodes.patch), for 308dbe81
 - [rewritten-admission](rewritten-admission.patch), for b4357584
 - [bulk-and-far-calls](bulk-and-far-calls.patch), for fc77bbc5

@@ -114,6 +114,10 @@ func TestPromisesHoldWhileClocksStep(t *testing.T) {
 	mustHold(t, "--feed --shards 2 --replicas 1 --clients 6 --exporters 1 --bulk-mb 0 --faults clock --count 5")
 }
 
+func TestPromisesHoldWhileTablesMove(t *testing.T) {
+	mustHold(t, "--feed --shards 2 --clients 4 --exporters 0 --bulk-mb 0 --faults move-table,overlap-move --count 4")
+}
+
 func TestPromisesHoldThroughAFirstSplit(t *testing.T) {
 	mustHold(t, "--shards 1 --replicas 1 --clients 4 --exporters 0 --bulk-mb 0 --faults shard-split --count 1")
 }

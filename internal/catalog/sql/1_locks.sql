@@ -28,6 +28,23 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
 
+-- The open transactions that use or else write some tables, which are objects with Schema and Name. Autovacuum does not count, and clearing ends it.
+CREATE FUNCTION sluice.table_users(tables jsonb, writers boolean, clearing boolean, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  holder record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR holder IN SELECT DISTINCT l.pid, virtualtransaction, mode = 'ShareUpdateExclusiveLock' AS tidies FROM pg_lock_status() l WHERE NOT (writers AND mode IN ('AccessShareLock', 'RowShareLock'))
+    AND relation IN (SELECT to_regclass(format('%I.%I', "Schema", "Name")) FROM jsonb_to_recordset(tables) AS t ("Schema" text, "Name" text))
+  LOOP
+    IF NOT holder.tidies OR NOT EXISTS (SELECT FROM pg_stat_get_activity(holder.pid) WHERE backend_type = 'autovacuum worker' AND query NOT LIKE '%to prevent wraparound)') THEN
+      RETURN NEXT holder.virtualtransaction;
+    ELSIF clearing THEN
+      PERFORM backend_pg_cancel_backend(holder.pid);
+    END IF;
+  END LOOP;
+END $$;
+
 -- Whether the role has a right that DDL needs, other than those that every role has over itself and its large objects.
 -- With through_code, that of a SECURITY DEFINER function counts too.
 CREATE FUNCTION sluice.has_ddl_right(through_code boolean, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$

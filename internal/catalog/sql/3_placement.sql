@@ -8,7 +8,7 @@
 CREATE VIEW sluice.labels AS SELECT objoid, classoid, objsubid, label FROM pg_seclabel WHERE provider = 'sluice';
 
 CREATE VIEW sluice.shard_keys AS
-SELECT attrelid AS relation, attnum, attname, atttypid FROM sluice.labels
+SELECT objoid AS relation, attnum, attname, atttypid FROM sluice.labels
 JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid WHERE label = 'shard key';
 
 CREATE FUNCTION sluice.put_label(class regclass, object oid, part integer, label text) RETURNS void LANGUAGE plpgsql AS $$
@@ -83,6 +83,49 @@ END $$;
 
 CREATE FUNCTION pg_catalog.create_reference_table(table_name regclass) RETURNS void LANGUAGE sql
   RETURN sluice.place_table(table_name, NULL, false, current_user);
+
+-- Makes a table plain, with its partitions and children. The gateway moves their rows once the statement has placed them.
+CREATE FUNCTION sluice.unplace_table(target regclass, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  family oid[];
+BEGIN
+  PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'table ' || target, caller);
+  IF sluice.changing() <> 'statement' THEN
+    PERFORM sluice.refuse('a placement cannot be changed from inside a block, a function or a query', 'Call it in a SELECT of its own.');
+  END IF;
+  PERFORM sluice.refuse(format('%s must be placed in the same way as its parent %s', target, inhparent::regclass), 'Change the parent; its partitions and children follow.')
+    FROM pg_inherits WHERE inhrelid = target;
+  EXECUTE format('LOCK TABLE %s', target);
+  family := ARRAY(WITH RECURSIVE tree (member) AS (SELECT target::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member) TABLE tree);
+  DELETE FROM pg_seclabel WHERE objoid = ANY (family) AND classoid = 'pg_class'::regclass AND provider = 'sluice';
+  IF NOT FOUND THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('table %s is not distributed', target);
+  END IF;
+  PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgrelid = ANY (family) AND tgfoid = 'sluice.misplaced'::regproc;
+END $$;
+
+-- Foreign keys hold under any placement, so nothing cascades.
+CREATE FUNCTION pg_catalog.undistribute_table(table_name regclass, cascade_via_foreign_keys boolean DEFAULT false, force boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM sluice.unplace_table(table_name), sluice.note_force(force);
+END $$;
+
+CREATE FUNCTION pg_catalog.alter_distributed_table(table_name regclass, distribution_column text DEFAULT NULL, shard_count integer DEFAULT NULL,
+  colocate_with text DEFAULT NULL, cascade_to_colocated boolean DEFAULT NULL, force boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF distribution_column IS NOT NULL THEN
+    PERFORM sluice.unplace_table(table_name), sluice.place_table(table_name, distribution_column), sluice.note_force(force);
+  END IF;
+END $$;
+
+CREATE FUNCTION pg_catalog.create_distributed_table_concurrently(table_name regclass, distribution_column text, distribution_type text DEFAULT 'hash',
+  colocate_with text DEFAULT 'default', shard_count integer DEFAULT NULL, force boolean DEFAULT false)
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM create_distributed_table(table_name, distribution_column, distribution_type), sluice.note_force(force);
+END $$;
 
 CREATE FUNCTION pg_catalog.create_distributed_function(function_name regprocedure, distribution_arg_name text DEFAULT NULL,
   colocate_with text DEFAULT 'default', force_delegation boolean DEFAULT NULL) RETURNS void LANGUAGE sql

@@ -61,7 +61,7 @@ DECLARE
   copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.runner'::regproc);
   owners CONSTANT oid[] := ARRAY(SELECT relowner FROM pg_constraint k JOIN pg_class c ON c.oid IN (conrelid, confrelid)
     WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc)
-    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys));
+    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys UNION ALL SELECT relation FROM sluice.twins));
 BEGIN
   DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace AND (proowner <> ALL (owners) OR prosrc <> copy.prosrc);
   FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP

@@ -64,6 +64,10 @@ func bareCommand(tree *pg.Node) string {
 		if n.DropStmt.Concurrent {
 			return "DROP INDEX CONCURRENTLY"
 		}
+	case *pg.Node_SelectStmt:
+		if slices.ContainsFunc(n.SelectStmt.TargetList, placesConcurrently) {
+			return "create_distributed_table_concurrently"
+		}
 	case *pg.Node_ClusterStmt:
 		if n.ClusterStmt.Relation == nil {
 			return "CLUSTER"

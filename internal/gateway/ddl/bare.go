@@ -17,6 +17,8 @@ func (c *change) runBare() error {
 		return c.buildIndex(n.IndexStmt)
 	case *pg.Node_DropStmt:
 		return c.dropIndex(n.DropStmt)
+	case *pg.Node_SelectStmt:
+		return c.placeOnline()
 	case *pg.Node_VacuumStmt:
 		if err = c.runOn(c.all()); err == nil && !hasOption(n.VacuumStmt.Options, "full") {
 			return c.recordOutcome()

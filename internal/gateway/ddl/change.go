@@ -61,6 +61,7 @@ type change struct {
 	filled string
 	// remade is what keepDerived has done to stored code.
 	remade []remaking
+	replacement
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }
@@ -197,6 +198,9 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.check(); err != nil {
 		return err
 	}
+	if c.stage == rehearsing {
+		return errRehearsed
+	}
 	var rest []shardwire.Statement
 	switch {
 	case k == block:
@@ -228,29 +232,11 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
 		return err
 	}
-	if err := c.alignCopiedIndexes(); err != nil {
-		return err
-	}
-	if err := c.checkAttachedIndexes(); err != nil {
-		return err
-	}
-	if err := c.alignKeyIndexes(); err != nil {
-		return err
-	}
-	if err := c.checkLookups(); err != nil {
-		return err
-	}
-	if err := c.declareExtent(); err != nil {
-		return err
-	}
-	if err := c.repair(); err != nil {
-		return err
-	}
-	if err := c.keepDerived(); err != nil {
-		return err
-	}
-	if err := c.keepGlobalKeys(); err != nil {
-		return err
+	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups, c.declareExtent,
+		c.replaceRows, c.repair, c.keepDerived, c.keepGlobalKeys, c.dropSwapped} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	return c.do(c.others(), c.copies()...)
 }

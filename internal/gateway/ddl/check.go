@@ -104,8 +104,13 @@ func (c *change) newlySpread(r *catalog.Relation) bool {
 }
 
 func (c *change) checkPlacement(old, r *catalog.Relation) error {
-	if old != nil && old.Spread() && (r.Kind != old.Kind || r.KeyNumber != old.KeyNumber) {
-		return sqlerr.Unsupported("Create a new table and copy the rows.", "cannot drop the shard key of %s", r.Name)
+	if old != nil && old.Spread() && !placedAlike(old, r) {
+		if !c.replaces {
+			return sqlerr.Unsupported("First call alter_distributed_table or undistribute_table, in a SELECT of its own.", "cannot drop the shard key of %s", r.Name)
+		}
+		if err := c.checkReplaced(r); err != nil {
+			return err
+		}
 	}
 	for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
 		parent := c.after.RelationByOID(oid)

@@ -54,6 +54,7 @@ func (c *change) runCode(source string) error {
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
 		return c.explainRowTest(c.explainUnmoved(c.explainForeignKey(c.everywhere(block))))
 	}
+	c.replaces = replacesPlacement(c.Tree)
 	return c.everywhere(single)
 }
 

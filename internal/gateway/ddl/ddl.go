@@ -83,7 +83,7 @@ func NewRunner(txns *txn.Manager) *Runner {
 // txn.Bare for those that cannot run in a transaction block, which Run refuses at any other level.
 func Level(tree *pg.Node) txn.Level {
 	// These two cannot if their table is partitioned.
-	if bareCommand(tree) != "" || tree.GetReindexStmt() != nil || tree.GetClusterStmt() != nil {
+	if bareCommand(tree) != "" || tree.GetReindexStmt() != nil || tree.GetClusterStmt() != nil || replacesPlacement(tree) {
 		return txn.Bare
 	}
 	return txn.ReadCommitted

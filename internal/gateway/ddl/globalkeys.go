@@ -39,7 +39,7 @@ func (c *change) keepGlobalKeys() error {
 		switch k, old := is[id], was[id].GlobalKey; {
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
-		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k):
+		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.moveOf(k) != nil:
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		case c.reindexes(k):
 			if ok, err := c.canRebuild(k); err != nil {
@@ -158,7 +158,9 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 		if err != nil {
 			return err
 		}
-		if watches = append(watches, watch); !k.Filling || c.before.TableKeys()[k.ID].GlobalKey != nil {
+		if watches = append(watches, watch); c.moveOf(k) != nil {
+			watches = append(watches, c.moveOf(k).SwapEntries(k.ID))
+		} else if !k.Filling || c.before.TableKeys()[k.ID].GlobalKey != nil {
 			notes = append(notes, note)
 		}
 	}
@@ -185,7 +187,7 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 }
 
 func (c *change) mayMissRows(r *catalog.Relation) bool {
-	moved := c.newlySpread(r) && c.after.Shards > 1
+	moved := c.newlySpread(r) && c.after.Shards > 1 && !c.replaces
 	return c.Options.Level == txn.RepeatableRead && c.Txn.TookSnapshot() && !moved && !c.rewrote(r)
 }
 

@@ -33,7 +33,7 @@ type tableLock struct{ Name, Mode string }
 func (c *change) mayLockElsewhere() bool {
 	// PostgreSQL lets a transaction use a new enum's values only if no savepoint came between.
 	enum := c.Tree.GetCreateEnumStmt() != nil || c.Tree.GetAlterEnumStmt() != nil
-	return !enum && c.before.Shards > 1 && slices.ContainsFunc(c.before.Relations(), (*catalog.Relation).Spread)
+	return !enum && c.stage != rehearsing && c.before.Shards > 1 && slices.ContainsFunc(c.before.Relations(), (*catalog.Relation).Spread)
 }
 
 // runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.

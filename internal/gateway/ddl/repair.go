@@ -23,7 +23,7 @@ func (c *change) repair() error {
 		steps = append(steps, func() error { return c.do(c.all(), asStatements(bodies)...) })
 	}
 	for _, r := range c.after.Relations() {
-		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned {
+		if old := c.before.RelationByOID(r.OID); old != nil && r.Spread() && !r.Partitioned && !c.replaces {
 			repairs, err := c.neededRepairs(old, r)
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -36,6 +37,8 @@ const (
 	clearPatience, cancelledPatience = 30 * time.Second, time.Second
 	// A shard that does not answer within awayPatience is left for later.
 	awayPatience = 2 * time.Second
+	// The owner of twins has so long to take its lock again after a failover.
+	ownerGrace = 5 * time.Second
 	// The reaper looks at shard 0 every reapPause, and at all shards every fullReap times, after a split and after missing one.
 	reapPause, fullReap, reapPatience = 5 * time.Second, 12, 10 * time.Minute
 )
@@ -58,7 +61,11 @@ func (r *Runner) newOwner() (owner *advisory.Locks, release func()) {
 func (c *change) ownScaffolds(owner *advisory.Locks, table uint32) (bool, error) {
 	options := txn.Options{Role: c.Options.Role}
 	options.ID.Issued = c.Options.ID.Issued
-	return owner.Lock(context.Background(), options, advisory.Lock{Key: fmt.Sprintf("%d, %d", scaffoldLocks, int32(table))}, false)
+	return owner.Lock(context.Background(), options, scaffoldLock(table), false)
+}
+
+func scaffoldLock(table uint32) advisory.Lock {
+	return advisory.Lock{Key: fmt.Sprintf("%d, %d", scaffoldLocks, int32(table))}
 }
 
 func (c *change) checkOwner(table *catalog.Relation) error {
@@ -76,7 +83,7 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 		case err != nil:
 			return err
 		case got:
-			if err := c.stopFilling(context.Background(), table); err != nil {
+			if err := c.stopKeeping(context.Background(), table); err != nil {
 				return err
 			}
 			return c.dropScaffolds(c.all(), table, "")
@@ -87,10 +94,43 @@ func (c *change) awaitScaffolds(owner *advisory.Locks, table uint32) error {
 	}
 }
 
+// stopKeeping spares a table's writers the upkeep of keys and twins that nobody is building any more.
+func (c *change) stopKeeping(ctx context.Context, table uint32) error {
+	if err := c.stopFilling(ctx, table); err != nil {
+		return err
+	}
+	return c.dropTwins(ctx, table)
+}
+
+// keepScaffolds takes an owner's locks again whenever they have gone with shard 0's primary, until stop is called.
+func (c *change) keepScaffolds(owner *advisory.Locks, tables []uint32) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var keeping sync.WaitGroup
+	keeper := *c
+	keeping.Go(func() {
+		for whole := true; alarm.Sleep(ctx, ownerGrace/10); {
+			if whole && owner.Confirm() == nil {
+				continue
+			}
+			owner.UnlockAll(false)
+			whole = !slices.ContainsFunc(tables, func(table uint32) bool {
+				got, _ := keeper.ownScaffolds(owner, table) // the next round tries again
+				return !got
+			})
+		}
+	})
+	return func() {
+		cancel()
+		keeping.Wait()
+	}
+}
+
+func errLockTimeout() error { return sqlerr.New("55P03", "canceling statement due to lock timeout") }
+
 // pause comes between two looks of a wait that began then. Cancels and timeouts end it.
 func (c *change) pause(began time.Time) error {
 	if c.Options.LockTimeout > 0 && time.Since(began) > c.Options.LockTimeout {
-		return sqlerr.New("55P03", "canceling statement due to lock timeout")
+		return errLockTimeout()
 	}
 	return c.do(first, sql("SELECT pg_catalog.pg_sleep(0.05)"))
 }
@@ -161,7 +201,7 @@ func (c *change) clearWithin(ctx context.Context, patience time.Duration, table 
 			return work(own)
 		})
 	}
-	if err := c.stopFilling(ctx, table); err != nil {
+	if err := c.stopKeeping(ctx, table); err != nil {
 		return err
 	}
 	var count int
@@ -226,7 +266,7 @@ func (r *Runner) Reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 
 // reap clears the tables that have scaffolds on one shard.
 func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client, shard int) error {
-	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT DISTINCT built FROM sluice.scaffolds")}}
+	query := shardwire.Request{Statements: []shardwire.Statement{sql("SELECT built::pg_catalog.text, false FROM sluice.scaffolds UNION SELECT built::pg_catalog.text, true FROM sluice.twins ORDER BY 2 DESC")}}
 	messages, _, err := cluster.ReadWithin(ctx, awayPatience, shard, query)
 	if err != nil {
 		return err
@@ -245,12 +285,20 @@ func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 	if got, err := c.ownScaffolds(owner, 0); !got {
 		return err
 	}
+	graced := false
 	for _, row := range tables {
 		table, err := strconv.ParseUint(string(row[0]), 10, 32)
 		if err != nil {
 			continue // a user's index may have such a name
 		}
 		got, err := c.ownScaffolds(owner, uint32(table))
+		if hasTwins := string(row[1]) == "t"; got && hasTwins && !graced {
+			owner.Unlock(scaffoldLock(uint32(table)), false)
+			if graced = true; !alarm.Sleep(ctx, ownerGrace) {
+				return nil
+			}
+			got, err = c.ownScaffolds(owner, uint32(table))
+		}
 		if got {
 			err = c.clearWithin(ctx, reapPatience, uint32(table))
 		}

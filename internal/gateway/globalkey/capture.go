@@ -3,6 +3,7 @@ package globalkey
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -94,18 +95,27 @@ func EntryColumns(k catalog.TableKey) string {
 	return "digest uuid NOT NULL, owner bigint NOT NULL, address inet" + columns + ", EXCLUDE USING gist (address inet_ops WITH =" + overlaps + ")"
 }
 
-// EntryOf returns SQL for the shard of a row's entry, and for its text as a row with EntryColumns, or NULL if it has none.
-func EntryOf(k catalog.TableKey, row string) (shard, entry string, err error) {
+// EntryFields returns SQL for the two texts that NewEntry takes. The first is NULL for a row that has no entry.
+func EntryFields(k catalog.TableKey, row string) (value, ranges string, err error) {
 	c, err := captureOf(k, row)
-	digest := "sluice.digest_of(" + c.value + ")"
-	columns := []string{digest, "sluice.text_hash(" + c.shardKey + ")"}
+	var each []string
 	for i := range slices.DeleteFunc(slices.Clone(k.Parts), func(p catalog.KeyPart) bool { return p.Range == "" }) {
-		if i == 0 {
-			columns = append(columns, fmt.Sprintf(`regexp_replace(replace(%s::text, '-', ''), '(....)(?!$)', '\1:', 'g')`, digest))
-		}
-		columns = append(columns, fmt.Sprintf("(%s)[%d]", c.ranges, i+1))
+		each = append(each, fmt.Sprintf("(%s)[%d]", c.ranges, i+1))
 	}
-	return "sluice.shard_of(" + digest + ")", fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN concat(ROW(%s)) END", c.value, strings.Join(columns, ", ")), err
+	if each == nil {
+		return c.value, "NULL", err
+	}
+	return c.value, "ROW(" + strings.Join(each, ", ") + ")", err
+}
+
+// NewEntry returns the hash that places an entry, and its text as a row with EntryColumns. Owner is the hash of its row's shard key.
+func NewEntry(value, ranges []byte, owner uint64) (hash uint64, row []byte) {
+	d := digestOfText(value)
+	row = append(append(append(make([]byte, 0, 64), '('), d...), ',')
+	if row = strconv.AppendInt(row, int64(owner), 10); len(ranges) == 0 {
+		return d.hash(), append(row, ')')
+	}
+	return d.hash(), fmt.Appendf(row, ",%s,%s", d.address(), ranges[1:])
 }
 
 // NoteRows returns the statement that notes a key's values in all the rows that a shard has.

@@ -3,7 +3,6 @@ package globalkey
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -26,8 +25,12 @@ func DigestOf(spellings [][]byte) Digest {
 	for i, s := range spellings {
 		elements[i] = arrayElement(s)
 	}
-	sum := sha256.Sum256([]byte(arrayOf(elements)))
-	return Digest(fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16]))
+	return digestOfText([]byte(arrayOf(elements)))
+}
+
+func digestOfText(value []byte) Digest {
+	sum := sha256.Sum256(value)
+	return Digest(pgtype.UUID{Bytes: [16]byte(sum[:16]), Valid: true}.String())
 }
 
 var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

@@ -117,6 +117,7 @@ var single = []Kind{
 	{"in-doubt-rewind", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(false)},
 	{"in-doubt-copy", NeedsReplicas | NeedsTwoShards, rejoinInDoubt(true)},
 	{"vacuum", 0, vacuum},
+	{"move-table", 0, moveTable},
 	{"heavy-memory", 0, lethalStatement},
 	{"heavy-sort", NeedsSandbox, largeSort},
 	{"heavy-write", 0, bulkWrite},

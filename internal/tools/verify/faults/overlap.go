@@ -30,6 +30,7 @@ var overlapping = []Kind{
 	{"overlap-damage", NeedsReplicas, overlap(damages, breaks, false)},
 	{"overlap-hang", NeedsSandbox | NeedsImages, overlap(hangs, breaks, false)},
 	{"overlap-vacuum", NeedsSandbox | NeedsImages, overlap([]string{"vacuum"}, []string{"lose-power", "kill-shard", "lag-both-and-kill", "empty-disk"}, false)},
+	{"overlap-move", 0, overlap([]string{"move-table"}, slices.Concat(kills, kills, pauses, partitions, lostDisks), false)},
 	{"overlap-swap", NeedsTwoShards, overlap([]string{"swap-addresses"}, slices.Concat([]string{"kill-gateway", "kill-oracle"}, partitions), false)},
 	{"overlap-rejoin", 0, overlap(slices.Concat(kills, lostDisks, lostDisks), slices.Concat(kills, pauses, partitions), true)},
 }

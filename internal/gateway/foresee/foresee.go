@@ -1,4 +1,4 @@
-// Package foresee finds the parts of a schema that work on one shard and may be refused on two.
+// Package foresee finds the parts of a schema that work now, and may be refused once a first split or a new placement has spread rows.
 //
 // It keeps no list of the planner's refusals. It has the planner itself try each relation's
 // ordinary uses, and each function's calls, under both catalogs, and adds what shards check only at run time.
@@ -15,22 +15,24 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// Describers describe statements with the rights of an object's owner.
-type Describers interface {
-	OfRelation(oid uint32) plan.Describer
-	OfFunction(oid uint32) plan.Describer
-}
-
-// Losses returns what a second shard may stop, each reason once.
-func Losses(ctx context.Context, one, two *catalog.Catalog, describers Describers) ([]catalog.Hazard, error) {
+// Losses returns what works under one catalog and may stop under two, each reason once.
+func Losses(ctx context.Context, one, two *catalog.Catalog, ask Ask) ([]catalog.Hazard, error) {
+	describers, err := newDescribers(ctx, ask)
+	if err != nil {
+		return nil, err
+	}
 	losses := two.Hazards()
+	if one.Shards > 1 {
+		known := one.Hazards()
+		losses = slices.DeleteFunc(losses, func(h catalog.Hazard) bool { return slices.Contains(known, h) })
+	}
 	for _, f := range two.UserFunctions() {
 		if isCallable(one.FunctionByOID(f.OID)) && !isCallable(f) {
 			losses = append(losses, catalog.Hazard{Reason: "the " + f.Refusal().Message, Hint: f.Refusal().Hint})
 			continue
 		}
 		for _, sql := range f.FixedCalls() {
-			refusal, err := lost(ctx, one, two, describers.OfFunction(f.OID), sql)
+			refusal, err := lost(ctx, one, two, describers.ofFunction(f.OID), sql)
 			if err != nil {
 				return nil, err
 			}
@@ -41,7 +43,7 @@ func Losses(ctx context.Context, one, two *catalog.Catalog, describers Describer
 	}
 	for _, r := range two.Relations() {
 		for _, use := range usesOf(two, r) {
-			refusal, err := lost(ctx, one, two, describers.OfRelation(r.OID), use.sql)
+			refusal, err := lost(ctx, one, two, describers.ofRelation(r.OID), use.sql)
 			if err != nil {
 				return nil, err
 			}
@@ -55,9 +57,18 @@ func Losses(ctx context.Context, one, two *catalog.Catalog, describers Describer
 	return slices.Compact(losses), nil
 }
 
+// List gives each loss a line.
+func List(losses []catalog.Hazard) string {
+	var list strings.Builder
+	for _, loss := range losses {
+		list.WriteString("- " + loss.Reason + ". " + loss.Hint + "\n")
+	}
+	return list.String()
+}
+
 func isCallable(f *catalog.Function) bool { return f.Reach != catalog.Unknown || f.ChangesSchema }
 
-// lost returns the refusal that a statement gets on two shards, if it gets none on one.
+// lost returns the refusal that a statement gets under two, if it gets none under one.
 func lost(ctx context.Context, one, two *catalog.Catalog, d plan.Describer, sql string) (*sqlerr.Error, error) {
 	after, err := refusalIn(try(ctx, two, d, sql))
 	if after == nil {

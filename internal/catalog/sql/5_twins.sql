@@ -1,0 +1,370 @@
+-- The hidden copies of a table that is changing its placement; see package twin.
+
+-- All that decides how a table's rows lie in its files. The rows of a twin have nulls for dropped columns, whose types so do not matter.
+CREATE FUNCTION pg_sluice.row_layout(target oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT string_agg(CASE WHEN attisdropped THEN '' ELSE concat_ws(' ', quote_ident(attname), atttypid, atttypmod, attcollation) END, ',' ORDER BY attnum)
+  FROM pg_attribute WHERE attrelid = target AND attnum > 0;
+$$;
+
+-- Each index, with all that decides its contents. Equal ones are numbered.
+CREATE FUNCTION pg_sluice.index_layouts(target oid) RETURNS TABLE (index oid, layout text, number bigint) LANGUAGE sql STABLE AS $$
+  SELECT indexrelid, layout, row_number() OVER (PARTITION BY layout ORDER BY indexrelid)
+  FROM pg_index JOIN pg_class i ON i.oid = indexrelid,
+    concat(relam, ';', reloptions, indnkeyatts, ';', indkey, ';', indcollation, ';', indclass, ';', indoption, ';',
+      ARRAY(SELECT attoptions::text FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum), pg_get_expr(indexprs, target), ';', pg_get_expr(indpred, target)) layout
+  WHERE indrelid = target;
+$$;
+
+-- What a move relies on. A new file stands for TRUNCATE and rewrites, which fire no trigger. Types decide the texts of rows.
+CREATE FUNCTION pg_sluice.facts(target oid) RETURNS text[] LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE used (type) AS (
+    SELECT reltype FROM pg_class WHERE oid = target
+    UNION SELECT part FROM used JOIN pg_type t ON t.oid = type, LATERAL (
+      SELECT unnest(ARRAY[typbasetype, typelem]) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+      UNION ALL SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) AS parts (part) WHERE part >= 16384)
+  SELECT ARRAY[concat(ROW(oid::regclass, relfilenode, relowner, sluice.shard_count())),
+      ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target ORDER BY 1)::text]
+    || ARRAY(SELECT concat(ROW(typrelid, pg_sluice.row_layout(typrelid))) FROM used JOIN pg_type t ON t.oid = type WHERE typrelid <> 0)
+    || ARRAY(SELECT concat(ROW(e.oid, enumlabel)) FROM used JOIN pg_enum e ON enumtypid = type)
+    || ARRAY(SELECT concat(ROW(t.oid, tgenabled)) FROM pg_trigger t WHERE tgrelid = target AND tgfoid = to_regproc('pg_sluice.logs_changes'))
+  FROM pg_class WHERE oid = target;
+$$;
+
+-- A twin is indexed by this if its table has no key. Its callers all have the same settings.
+CREATE FUNCTION sluice.fingerprint(r anyelement) RETURNS bigint LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN hashtextextended(concat(r) COLLATE "C", 0);
+END $$;
+
+-- SQL that compares two rows by a unique key on which the plain = can search, or NULL.
+CREATE FUNCTION pg_sluice.key_finder(target oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT string_agg(format('stored.%I OPERATOR(pg_catalog.=) ("sluice lines".gone).%1$I', attname), ' AND ')
+  FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n]
+  LEFT JOIN pg_attribute ON (attrelid, attnum) = (target, indkey[n])
+  WHERE indrelid = target AND indisunique AND indpred IS NULL GROUP BY indexrelid
+  HAVING every((attnotnull AND atttypid < 16384 AND opcdefault AND indcollation[n] = attcollation) IS TRUE) ORDER BY indexrelid LIMIT 1;
+$$;
+
+-- Makes an empty table whose files could be those of the model, and returns its finder. Its indexes are not unique, since shards' changes arrive
+-- in no common order, and are not kept until sluice.index_twin. The replication role turns the event triggers off.
+CREATE FUNCTION pg_sluice.make_twin(name name, model regclass) RETURNS text LANGUAGE plpgsql SET session_replication_role = replica AS $$
+DECLARE
+  original CONSTANT pg_class := (SELECT c FROM pg_class c WHERE oid = model);
+  home CONSTANT pg_namespace := (SELECT n FROM pg_namespace n WHERE nspname = 'sluice');
+  finder text := pg_sluice.key_finder(model);
+  twin regclass;
+  command text;
+BEGIN
+  EXECUTE (SELECT format('CREATE TABLE sluice.%I (%s) USING heap', name, string_agg(concat_ws(' ', quote_ident(attname),
+      CASE WHEN attisdropped THEN 'integer' ELSE format_type(atttypid, atttypmod) END, 'COLLATE ' || nullif(attcollation::bigint * (NOT attisdropped)::integer, 0)::regcollation), ', ' ORDER BY attnum))
+    FROM pg_attribute WHERE attrelid = model AND attnum > 0);
+  twin := format('sluice.%I', name);
+  FOR command IN SELECT format('ALTER TABLE %s DROP %I', twin, attname) FROM pg_attribute WHERE attrelid = model AND attisdropped LOOP
+    EXECUTE command;
+  END LOOP;
+  UPDATE pg_attribute a SET attstorage = m.attstorage, attcompression = m.attcompression FROM pg_attribute m
+    WHERE a.attrelid = twin AND m.attrelid = model AND a.attnum = m.attnum AND a.attnum > 0 AND NOT a.attisdropped;
+  IF finder IS NULL THEN
+    EXECUTE format('CREATE INDEX %I ON %s (sluice.fingerprint(%I.*))', name || '_rows', twin, name);
+    finder := 'sluice.fingerprint(stored.*) OPERATOR(pg_catalog.=) sluice.fingerprint("sluice lines".gone)';
+  END IF;
+  -- Written like this, the twin keeps no role from being dropped. Autovacuum would hold up the swap.
+  UPDATE pg_class SET relowner = original.relowner,
+      reloptions = CASE WHEN oid = twin THEN ARRAY(SELECT o FROM unnest(original.reloptions) o WHERE o !~ '^autovacuum_enabled=') END || CASE WHEN relkind <> 'i' THEN '{autovacuum_enabled=off}'::text[] END
+    WHERE oid IN (SELECT pg_sluice.files_of(twin));
+  -- Reading an index's expressions may run its owner's code.
+  UPDATE pg_namespace SET nspacl = nspacl || makeaclitem(original.relowner, nspowner, 'CREATE', false) WHERE oid = home.oid;
+  PERFORM sluice.run_as_owner(twin, string_agg(format('CREATE INDEX %I ON %s %s;', name || '_' || indexrelid, twin,
+      substr(definition, strpos(definition, opening) + length(opening))), '') || 'SELECT NULL', 'pg_catalog')
+    FROM pg_index JOIN pg_class i ON i.oid = indexrelid, sluice.backend_indexdef(indexrelid) definition, format('INDEX %I ON %s ', relname, model) opening
+    WHERE indrelid = model HAVING count(*) > 0;
+  UPDATE pg_namespace SET nspacl = home.nspacl WHERE oid = home.oid;
+  UPDATE pg_index SET indisvalid = false, indisready = false WHERE indrelid = twin;
+  -- pg_dump leaves out the members of an extension.
+  INSERT INTO pg_depend SELECT 'pg_class'::regclass, twin, 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
+  RETURN finder;
+END $$;
+
+-- A table, the one for its large values, and the indexes of both.
+CREATE FUNCTION pg_sluice.files_of(target oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+  WITH heaps AS (SELECT unnest(ARRAY[oid, nullif(reltoastrelid, 0)]) FROM pg_class WHERE oid = target)
+  TABLE heaps UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE heaps);
+$$;
+
+-- A trigger's condition calls this as the row changes, so that nested writes keep their order. PostgreSQL sleeps in whole milliseconds.
+CREATE FUNCTION pg_sluice.log_change(twin name, old_place tid, old bytea, new_place tid, new bytea) RETURNS boolean LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  moment CONSTANT pg_lsn := sluice.backend_wal_insert_lsn();
+BEGIN
+  INSERT INTO sluice.twin_changes SELECT twin, place, moment, pg_current_xact_id(), added, image
+    FROM (VALUES (old_place, false, old), (new_place, true, new)) AS versions (place, added, image) WHERE place IS NOT NULL;
+  PERFORM pg_sleep(greatest(delay, 1000) / 1e6) FROM sluice.twins WHERE name = twin AND delay > 0 AND delay > pg_lsn_hash(moment) & 1023;
+  RETURN false;
+END $$;
+
+-- It only marks those triggers, whose conditions are never true.
+CREATE FUNCTION pg_sluice.logs_changes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+
+-- A move's transactions take no snapshot, so one could overtake the commit of the one before on this shard.
+CREATE FUNCTION pg_sluice.await_last_step(twin name) RETURNS void LANGUAGE sql AS $$
+  SELECT sluice.backend_lock(hashtextextended(twin, 0));
+$$;
+
+-- Gives a table its twin, and one for each key. Those are an object with the columns of their entries by id.
+CREATE FUNCTION sluice.make_twins(target regclass, built oid, twin name, keys jsonb, logs boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :EXACT AS $$
+DECLARE
+  k record;
+BEGIN
+  PERFORM sluice.authorize(token), pg_sluice.await_last_step(twin);
+  PERFORM sluice.refuse(format('%s cannot change its placement, because its column %I is virtual', target, attname), 'Drop the column, and add it again afterwards.')
+    FROM pg_attribute WHERE attrelid = target AND attgenerated = 'v';
+  INSERT INTO sluice.twins VALUES (twin, target, built, NULL, NULL, pg_sluice.make_twin(twin, target));
+  FOR k IN SELECT * FROM jsonb_each_text(keys) LOOP
+    EXECUTE format('CREATE TABLE sluice.model (%s) USING heap', k.value);
+    INSERT INTO sluice.twins VALUES (twin || '_' || k.key, target, built, k.key, NULL, pg_sluice.make_twin((twin || '_' || k.key)::name, 'sluice.model'::text::regclass));
+    DROP TABLE sluice.model;
+  END LOOP;
+  FOR k IN SELECT event, concat_ws(', ', CASE event WHEN 'INSERT' THEN 'NULL, NULL' ELSE 'OLD.ctid, pg_sluice.row_image(OLD.*)' END,
+    CASE event WHEN 'DELETE' THEN 'NULL, NULL' ELSE 'NEW.ctid, pg_sluice.row_image(NEW.*)' END) AS images FROM unnest('{INSERT, UPDATE, DELETE}'::text[]) event WHERE logs
+  LOOP
+    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (pg_sluice.log_change(%L, %s)) EXECUTE FUNCTION pg_sluice.logs_changes()',
+      ' sluice logs ' || k.event, k.event, target, twin, k.images);
+  END LOOP;
+  WITH hidden AS (UPDATE pg_trigger SET tgisinternal = true, tgenabled = 'A' WHERE tgrelid = target AND tgfoid = 'pg_sluice.logs_changes'::regproc RETURNING oid)
+  DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE hidden) AND deptype = 'n';
+  UPDATE sluice.twins SET facts = pg_sluice.facts(target) WHERE name = twin;
+  PERFORM sluice.give_identities(), sluice.make_runners();
+END $$;
+
+-- Each step begins with this. It fails unless the table is as it was. One that reads the table also keeps it so.
+CREATE FUNCTION pg_sluice.hold_twin(twin name, reads boolean) RETURNS sluice.twins LANGUAGE plpgsql AS $$
+DECLARE
+  t sluice.twins;
+BEGIN
+  PERFORM pg_sluice.await_last_step(twin);
+  SELECT * INTO t FROM sluice.twins WHERE name = twin;
+  IF reads AND EXISTS (SELECT FROM pg_class WHERE oid = t.relation) THEN
+    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', t.relation::regclass);
+  END IF;
+  IF (t.facts <@ pg_sluice.facts(t.relation)) IS NOT TRUE THEN
+    PERFORM pg_sluice.give_up_move();
+  END IF;
+  RETURN t;
+END $$;
+
+CREATE FUNCTION pg_sluice.give_up_move() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE object_in_use USING MESSAGE = 'a split or other DDL has changed the table while its rows were being moved', HINT = 'Nothing has moved. Run the statement again.';
+END $$;
+
+-- Runs a query for places and lines, until those have taken the room. It returns the lines, the last place unless it has run to the end,
+-- and its snapshot. Being STABLE, it has only one.
+CREATE FUNCTION sluice.fetch_lines(query text, room integer) RETURNS text[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  place tid;
+  last tid := '(0,0)';
+  line text;
+  lines text[] := '{}';
+BEGIN
+  FOR place, line IN EXECUTE query LOOP
+    IF place <= last THEN
+      RAISE internal_error USING MESSAGE = 'a table is not read in the order of its pages';
+    END IF;
+    lines := array_append(lines, line);
+    last := place;
+    room := room - octet_length(line);
+    EXIT WHEN room <= 0;
+  END LOOP;
+  RETURN lines || ARRAY[CASE WHEN room <= 0 THEN last::text END, pg_current_snapshot()::text];
+END $$;
+
+-- Returns the lines of the next rows, and forgets the changes that they show. Line is SQL for that of a row called stored.
+CREATE FUNCTION sluice.read_rows(twin name, line text, room integer, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED :EXACT
+  SET session_replication_role = replica SET enable_seqscan = off SET enable_bitmapscan = off SET enable_tidscan = on AS $$
+DECLARE
+  the_end CONSTANT tid := '(4294967295,65535)';
+  t sluice.twins;
+  fetched text[];
+  count integer;
+  reached tid;
+BEGIN
+  PERFORM sluice.authorize(token);
+  t := pg_sluice.hold_twin(twin, true);
+  IF t.copied = the_end THEN
+    RETURN;
+  END IF;
+  -- Only the owner may plan the query, which can run its code. The view gets it past policies, and no other transaction sees that.
+  EXECUTE format('CREATE VIEW sluice.%I AS SELECT ctid, * FROM ONLY %s WHERE ctid > %L; GRANT SELECT ON sluice.%1$I TO PUBLIC', twin || '_rest', t.relation::regclass, t.copied);
+  fetched := pg_sluice.as_owner(t.relation, format('SELECT sluice.fetch_lines($1[1], %s)', room),
+    ARRAY[format('SELECT ctid, %s FROM sluice.%I stored', line, twin || '_rest')], 'pg_catalog, pg_temp');
+  EXECUTE format('DROP VIEW sluice.%I', twin || '_rest');
+  count := cardinality(fetched) - 2;
+  reached := coalesce(fetched[count + 1]::tid, the_end);
+  DELETE FROM sluice.twin_changes c WHERE c.twin = t.name AND place > t.copied AND place <= reached AND pg_visible_in_snapshot(xid, fetched[count + 2]::pg_snapshot);
+  UPDATE sluice.twins SET copied = reached WHERE name = t.name;
+  RETURN QUERY SELECT unnest(fetched[:count]);
+END $$;
+
+-- Takes some changes, once all rows are copied, and returns their lines. A row of nulls says that there may be more.
+CREATE FUNCTION sluice.take_changes(twin name, line text, room integer, token bytea) RETURNS TABLE (is_added boolean, spelled text) LANGUAGE plpgsql :PRIVILEGED :EXACT
+  SET enable_seqscan = off SET enable_bitmapscan = off SET enable_sort = off AS $$
+DECLARE
+  most CONSTANT integer := 8192;
+  target regclass;
+  sample text;
+  taken tid[];
+  more boolean;
+  side record;
+BEGIN
+  PERFORM sluice.authorize(token);
+  target := (pg_sluice.hold_twin(twin, true)).relation;
+  sample := (SELECT 'NULL::' || reltype::regtype FROM pg_class WHERE oid = target);
+  SELECT array_agg(at) FILTER (WHERE earlier < room), count(*) = most OR max(earlier) >= room INTO taken, more
+  FROM (SELECT at, sum(size) OVER (ORDER BY place, moment ROWS UNBOUNDED PRECEDING) - size AS earlier FROM (
+    SELECT ctid AS at, place, moment, octet_length(image) AS size FROM sluice.twin_changes c WHERE c.twin = take_changes.twin ORDER BY place, moment LIMIT most) first) sized;
+  FOR side IN WITH gone AS (DELETE FROM sluice.twin_changes WHERE ctid = ANY (taken) RETURNING added, image) SELECT added, array_agg(image) AS images FROM gone GROUP BY added LOOP
+    EXECUTE format('SELECT sluice.offer_rows(0, ARRAY(SELECT pg_sluice.imaged_row(image, %s) FROM unnest($1) image), $2)', sample) USING side.images, token;
+    RETURN QUERY SELECT side.added,
+      unnest(pg_sluice.as_owner(target, format('SELECT ARRAY(SELECT %s FROM sluice.offered_rows(0, %s) stored)', line, sample), NULL, 'pg_catalog, pg_temp'));
+  END LOOP;
+  RETURN QUERY SELECT NULL::boolean, NULL::text WHERE more;
+END $$;
+
+-- Sets the delay of a table's writers, and returns the length of its log.
+CREATE FUNCTION sluice.delay_writers(twin name, microseconds integer, token bytea) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token), pg_sluice.hold_twin(twin, false);
+  UPDATE sluice.twins SET delay = microseconds WHERE name = twin AND delay <> microseconds;
+  RETURN (SELECT count(*) FROM sluice.twin_changes c WHERE c.twin = delay_writers.twin);
+END $$;
+
+-- Deletes rows from one of a table's twins, and inserts others, by their texts. No text is in both. Spelling is SQL for that of a row called stored.
+CREATE FUNCTION sluice.write_twin(twin name, part name, spelling text, removed text[], added text[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :EXACT
+  SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+DECLARE
+  path text;
+  written regclass;
+BEGIN
+  PERFORM sluice.authorize(token);
+  path := sluice.usual_path((pg_sluice.hold_twin(twin, false)).relation) || ', pg_temp';
+  written := format('sluice.%I', part);
+  IF cardinality(removed) > 0 THEN
+    PERFORM pg_sluice.write_lines(written, format('DELETE FROM %1$s WHERE ctid OPERATOR(pg_catalog.=) ANY (ARRAY(SELECT found.place
+      FROM (SELECT line::%1$s, pg_catalog.count(*) FROM pg_catalog.unnest($1) line GROUP BY line OFFSET 0) AS "sluice lines" (gone, copies),
+      LATERAL (SELECT %2$s FROM (SELECT ("sluice lines".gone).*) stored OFFSET 0) AS "sluice wanted" (spelled),
+      LATERAL (SELECT stored.ctid FROM %1$s stored WHERE %3$s AND %2$s OPERATOR(pg_catalog.=) "sluice wanted".spelled LIMIT "sluice lines".copies) AS found (place)))',
+      written, spelling, (SELECT finder FROM sluice.twins WHERE name = part)), removed, path);
+  END IF;
+  IF cardinality(added) > 0 THEN
+    PERFORM pg_sluice.write_lines(written, format('INSERT INTO %1$s SELECT (parsed).* FROM (SELECT pg_catalog.unnest($1)::%1$s OFFSET 0) AS lines (parsed)', written), added, path);
+  END IF;
+END $$;
+
+-- Runs a statement that must write one row for each line, as the twin's owner.
+CREATE FUNCTION pg_sluice.write_lines(twin regclass, statement text, lines text[], path text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  counting CONSTANT text := 'WITH done AS (' || statement || ' RETURNING NULL) SELECT ARRAY[pg_catalog.count(*)] FROM done';
+BEGIN
+  IF cardinality(lines) <> (CASE WHEN (SELECT rolsuper FROM pg_class c JOIN pg_authid a ON a.oid = relowner WHERE c.oid = twin)
+    THEN pg_sluice.runner(counting, lines, 'pg_catalog, pg_temp') ELSE pg_sluice.as_owner(twin, counting, lines, path) END)[1]::bigint THEN
+    RAISE internal_error USING MESSAGE = 'the copy of a table does not match its changes', HINT = 'Nothing has moved.';
+  END IF;
+END $$;
+
+-- Builds one of the indexes that a table's twins lack, and returns a row if there was any. PostgreSQL does so as its owner.
+CREATE FUNCTION sluice.index_twin(twin name, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED :EXACT SET max_parallel_maintenance_workers = 0 AS $$
+DECLARE
+  target oid;
+  unbuilt text;
+BEGIN
+  PERFORM sluice.authorize(token);
+  target := (pg_sluice.hold_twin(twin, false)).relation;
+  FOR unbuilt IN SELECT indexrelid::regclass FROM sluice.twins JOIN pg_index ON indrelid = format('sluice.%I', name)::regclass
+    WHERE relation = target AND NOT indisvalid ORDER BY name, indexrelid LIMIT 1
+  LOOP
+    RETURN NEXT unbuilt;
+    PERFORM set_config('search_path', sluice.usual_path(target) || ', pg_temp', true);
+    EXECUTE pg_catalog.format('REINDEX INDEX %s', unbuilt);
+  END LOOP;
+END $$;
+
+-- Exchanges the files of two tables and of their indexes, as a rewrite does.
+CREATE FUNCTION pg_sluice.swap_files(target regclass, twin regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  pair record;
+  holder oid;
+BEGIN
+  EXECUTE format('LOCK ONLY %s, ONLY %s', target, twin);
+  FOR pair IN SELECT target::oid AS a, twin::oid AS b, pg_sluice.row_layout(target) = pg_sluice.row_layout(twin) AS alike
+    UNION ALL SELECT x.index, y.index, (SELECT indisvalid FROM pg_index WHERE indexrelid = y.index)
+    FROM pg_sluice.index_layouts(target) x LEFT JOIN pg_sluice.index_layouts(twin) y USING (layout, number)
+  LOOP
+    IF pair.alike IS NOT TRUE THEN
+      PERFORM pg_sluice.give_up_move();
+    END IF;
+    UPDATE pg_class c SET (relfilenode, reltoastrelid, relfrozenxid, relminmxid, relpages, reltuples, relallvisible)
+      = (o.relfilenode, o.reltoastrelid, o.relfrozenxid, o.relminmxid, o.relpages, o.reltuples, o.relallvisible)
+    FROM pg_class o WHERE c.oid IN (pair.a, pair.b) AND o.oid IN (pair.a, pair.b) AND c.oid <> o.oid;
+  END LOOP;
+  UPDATE pg_depend SET refobjid = c.oid FROM pg_class c WHERE c.oid IN (target, twin) AND classid = 'pg_class'::regclass AND objid = c.reltoastrelid AND deptype = 'i';
+  UPDATE pg_class SET reloptions = (SELECT old.reloptions FROM pg_class t JOIN pg_class old ON old.oid = t.reltoastrelid WHERE t.oid = twin)
+    WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = target);
+  -- Those tables and their indexes are named by their owners' OIDs, and the twin's will be given out again.
+  FOREACH holder IN ARRAY ARRAY[twin, target] LOOP
+    UPDATE pg_class SET relname = concat('pg_toast_', holder, CASE WHEN holder = twin THEN '_old' END, CASE relkind WHEN 'i' THEN '_index' END)
+      WHERE oid IN (SELECT pg_sluice.files_of(reltoastrelid) FROM pg_class WHERE oid = holder);
+  END LOOP;
+END $$;
+
+-- DROP TRIGGER would keep the table's users out. The update makes backends read its triggers again.
+CREATE FUNCTION pg_sluice.stop_logging(target oid) RETURNS void LANGUAGE sql AS $$
+  WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.logs_changes'::regproc RETURNING oid),
+    freed AS (DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone))
+  UPDATE pg_class SET relname = relname WHERE oid = target AND EXISTS (TABLE gone);
+$$;
+
+-- Puts a twin's rows in the place of its table's, or of its key's entries.
+CREATE FUNCTION sluice.swap_twin(twin name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  t sluice.twins;
+BEGIN
+  PERFORM sluice.authorize(token);
+  SELECT * INTO STRICT t FROM sluice.twins WHERE name = twin;
+  PERFORM pg_sluice.hold_twin(twin, true) WHERE t.key IS NULL;
+  PERFORM pg_sluice.swap_files(coalesce(pg_sluice.entries(t.key)::regclass, t.relation), format('sluice.%I', twin)::regclass);
+  PERFORM pg_sluice.stop_logging(t.relation);
+END $$;
+
+-- Drops a table's twins, by its OID on shard 0. Its writers go on, so an open one may leave changes for the next call to delete.
+CREATE FUNCTION sluice.drop_twins(wanted oid, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  t sluice.twins;
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR t IN DELETE FROM sluice.twins WHERE built = wanted RETURNING * LOOP
+    DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(format('sluice.%I', t.name)) AND deptype = 'e';
+    EXECUTE format('DROP TABLE IF EXISTS sluice.%I', t.name);
+    PERFORM pg_sluice.stop_logging(t.relation);
+  END LOOP;
+  IF NOT EXISTS (SELECT FROM sluice.twins) THEN
+    BEGIN
+      LOCK sluice.twin_changes NOWAIT;
+      TRUNCATE sluice.twin_changes;
+    EXCEPTION WHEN lock_not_available THEN
+    END;
+  END IF;
+  DELETE FROM sluice.twin_changes WHERE twin NOT IN (SELECT name FROM sluice.twins);
+END $$;
+
+CREATE FUNCTION sluice.has_twins(wanted oid, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN EXISTS (SELECT FROM sluice.twins WHERE built = wanted);
+END $$;
+
+-- A call's argument force reaches the gateway through these two.
+CREATE FUNCTION sluice.note_force(force boolean) RETURNS text LANGUAGE sql
+  RETURN CASE WHEN force THEN set_config('sluice_move.forced', 'on', true) END;
+CREATE FUNCTION sluice.take_force() RETURNS boolean LANGUAGE sql
+  RETURN CASE WHEN current_setting('sluice_move.forced', true) = 'on' THEN set_config('sluice_move.forced', '', true) = '' ELSE false END;

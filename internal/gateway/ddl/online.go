@@ -1,0 +1,214 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/gateway/twin"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+// A statement that changes placements by itself fills its twins in transactions of their own, and then runs as any DDL.
+// Twins belong to whoever owns their table's scaffolds, and are cleared with those.
+
+const (
+	// pieceTime is about how long one transaction copies. DDL on the table waits for it, and a failover undoes it.
+	pieceTime = 300 * time.Millisecond
+	// After followsAlike steps that have not caught up, a move looks whether it ever will.
+	followsAlike = 16
+)
+
+// replacesPlacement reports whether a statement only calls functions, and one of them changes a table's placement.
+func replacesPlacement(statement *pg.Node) bool {
+	q := statement.GetSelectStmt()
+	return q != nil && tree.Equal(statement, tree.Node(tree.Query(q.TargetList)), nil) && slices.ContainsFunc(q.TargetList, func(target *pg.Node) bool {
+		return slices.Contains(catalog.ReplacementFunctions, tree.Builtin(target.GetResTarget().GetVal()))
+	})
+}
+
+func placesConcurrently(target *pg.Node) bool {
+	return tree.Builtin(target.GetResTarget().GetVal()) == "create_distributed_table_concurrently"
+}
+
+// placeOnline runs such a statement.
+func (c *change) placeOnline() error {
+	if _, err := c.ask(sql("SELECT")); err != nil { // it checks the schema's version
+		return err
+	}
+	moves, err := c.rehearse()
+	if err != nil {
+		return err
+	}
+	owner, release := c.runner.newOwner()
+	defer release()
+	var tables []uint32
+	for _, m := range moves {
+		if err := c.awaitScaffolds(owner, m.Table.OID); err != nil {
+			return err
+		}
+		tables = append(tables, m.Table.OID)
+	}
+	defer c.keepScaffolds(owner, tables)()
+	if err = c.fillTwins(moves); err == nil {
+		err = c.switchOver(moves)
+	}
+	if err != nil {
+		for _, table := range tables {
+			c.clearAfter(err, table)
+		}
+		return err
+	}
+	crashpoint.Reach("placement-switched")
+	for _, m := range moves {
+		logMove(m, "switched")
+		_ = c.clearWithin(context.Background(), clearPatience, m.Table.OID) // or else the reaper drops the old files
+	}
+	c.vacuumMoved(moves)
+	return nil
+}
+
+// vacuumMoved follows the commit, so it cannot fail the statement. The statistics are of other rows, and autovacuum has counted no change.
+func (c *change) vacuumMoved(moves []*twin.Move) {
+	_ = c.onBehalf(txn.Options{Level: txn.Bare, Role: c.Options.Role, Settings: c.Options.Settings, RetryTimeout: awayPatience}, func(own *change) (err error) {
+		for _, command := range []string{"ANALYZE ", "VACUUM (TRUNCATE off) "} {
+			for i := 0; i < len(moves) && err == nil; i++ {
+				err = own.do(own.all(), sql(command+moves[i].Table.QualifiedName()))
+			}
+		}
+		return err
+	})
+	c.Txn.ClearInterrupt()
+}
+
+// errRehearsed ends a statement that has only been tried on shard 0.
+var errRehearsed = errors.New("the statement has been rehearsed")
+
+// rehearse returns the moves that the statement would need, or its refusal.
+func (c *change) rehearse() (moves []*twin.Move, err error) {
+	var tried *change
+	var forced bool
+	err = c.briefly(txn.Options{Level: txn.ReadCommitted}, users{}, nil, func(own *change) (err error) {
+		tried, own.stage = own, rehearsing
+		if err := own.runCode(c.SQL); !errors.Is(err, errRehearsed) {
+			return err
+		}
+		if !own.replaces {
+			return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "a placement cannot be changed as part of a larger statement")
+		}
+		if moves, err = own.planMoves(); err == nil {
+			forced, err = own.isForced()
+		}
+		return cmp.Or(err, errRehearsed)
+	})
+	if !errors.Is(err, errRehearsed) {
+		return nil, err
+	}
+	return moves, c.review(tried.before, tried.after, forced, c.askAside)
+}
+
+func (c *change) fillTwins(moves []*twin.Move) error {
+	if err := c.makeTwins(moves); err != nil {
+		return err
+	}
+	for _, m := range moves {
+		logMove(m, "copying rows")
+		err := c.repeat(func(run twin.Run) (bool, error) {
+			began := time.Now()
+			return m.Copy(run, func() bool { return time.Since(began) < pieceTime })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, m := range moves {
+		logMove(m, "building indexes")
+		if err := c.repeat(m.Index); err != nil {
+			return err
+		}
+		logMove(m, "catching up")
+	}
+	return nil
+}
+
+func logMove(m *twin.Move, stage string) {
+	slog.Info("changing a table's placement", "table", m.Table.QualifiedName(), "stage", stage)
+}
+
+func (c *change) makeTwins(moves []*twin.Move) error {
+	var onFirst, onOthers []shardwire.Statement
+	for _, m := range moves {
+		one, other := m.Make()
+		onFirst, onOthers = append(onFirst, one), append(onOthers, other)
+	}
+	err := c.briefly(txn.Options{Level: txn.ReadCommitted}, writersOf(moves), nil, func(own *change) error {
+		if err := own.lock(); err != nil || moves == nil {
+			return err
+		}
+		if slices.ContainsFunc(moves, func(m *twin.Move) bool { return !m.Fits(own.before) }) {
+			return errOvertaken()
+		}
+		own.narrow = true
+		return own.apply(single, onFirst, onOthers)
+	})
+	if err != nil && sqlerr.From(err).Code == sqlerr.CodeUnknown {
+		return nil // the next step finds the twins, or fails
+	}
+	return err
+}
+
+// catchUp applies the logs until each has had little in it.
+func (c *change) catchUp(moves []*twin.Move) error {
+	for round, behind := 1, true; behind; round++ {
+		behind = false
+		for _, m := range moves {
+			more, err := c.take(m.Follow)
+			if behind = behind || more; more && err == nil && round%followsAlike == 0 {
+				err = c.repeat(m.Brake)
+			} else if !more && err == nil && round == 1 {
+				err = c.repeat(m.Release)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *change) switchOver(moves []*twin.Move) error {
+	warnings := c.messages
+	return c.briefly(c.concluding(), usersOf(moves), func() error { return c.catchUp(moves) }, func(own *change) error {
+		own.stage, own.moves = switching, moves
+		if err := own.runCode(c.SQL); err != nil {
+			return err
+		}
+		crashpoint.Reach("placement-switching")
+		c.messages, c.tag = append(slices.Clip(warnings), own.messages...), own.tag
+		return own.announceDDL()
+	})
+}
+
+// dropTwins clears up after a move. Until then, the writers of a table that has not moved log their changes.
+func (c *change) dropTwins(ctx context.Context, table uint32) error {
+	return c.aside(txn.Options{Level: txn.ReadCommitted, RetryTimeout: awayPatience}, func(own *change) error {
+		defer context.AfterFunc(ctx, func() { own.Txn.Interrupt(context.Cause(ctx)) })()
+		found, err := own.ask(twin.Exist(table))
+		if err != nil || found.value() != "t" {
+			return err
+		}
+		own.Tree, own.narrow = tree.Node(new(pg.SelectStmt)), true // the reaper has no statement
+		drop := []shardwire.Statement{twin.Drop(table)}
+		return own.apply(single, drop, drop)
+	})
+}
