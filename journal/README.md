@@ -29,6 +29,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? |
 | | [proof-of-a-term](proof-of-a-term.md) | What must a confirming round cover? |
 | | [beat](beat.md) | Can one question prove every shard's term? |
+| | [one-beat](one-beat.md) | Must each statement of a transaction wait for a beat? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [relay](relay.md) | How does a standby's node learn of a flush without a second trip? |
 | | [lag](lag.md) | Why did a failover, a restart and another writer's commit grow with the data? |

@@ -15,6 +15,7 @@
 // A clock can stop, so the node also has a standby confirm its term, in a round that covers the timestamps which its
 // answer tells of. A Beat makes one round cover all up to its Tick. A message that lacks one only costs a round.
 // That the term lasted until the Request was sent is shown by another round or, with AwaitsBeat, by the gateway's next beat.
+// A REPEATABLE READ attempt needs that only once. Its later Requests are Dated, and their answers stand if they show no later commit.
 //
 // A session may have MaxSessionBackends streams with a backend on one shard. More wait, and then fail.
 //

@@ -108,7 +108,8 @@ type Done struct {
 	Schema uint64
 	// Beat is the latest that the shard has heard.
 	Beat timestamp.Beat
-	// Stands says that the answer need wait for no beat: it shows no data, or tells of a commit or vote that a standby has acknowledged.
+	// Stands says that the answer need wait for no beat: it shows no data, tells of a commit or vote that a standby has
+	// acknowledged, or is that of the state at the Beat of a Dated Request.
 	Stands bool
 	// At is the snapshot that the statements saw, under Movable and Latest, and after a miss under Late.
 	At timestamp.Timestamp

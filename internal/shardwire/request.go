@@ -252,6 +252,9 @@ const (
 	Impatient
 	// Skims leaves out those of the Turns that have a backlog, since the attempt has more to take on other shards.
 	Skims
+	// Dated says that the Request is Datable, and that its Beat was asked for after the attempt's first query.
+	// The attempt has then nothing more to prove of an answer which is that of the state at the Beat.
+	Dated
 )
 
 // Has reports whether any of the given flags is set.
@@ -342,6 +345,13 @@ func (s *Statement) HidesKeys() bool { return s.HidesLocks() && !s.Access.Shares
 // MayDraw reports whether s may call nextval or setval.
 func (s *Statement) MayDraw() bool { return s.Access.Draws() || s.HidesLocks() && !s.Access.NoCode() }
 
+// Datable reports whether s is a query that depends on nothing but rows whose commits the shard's ledger lists.
+func (s *Statement) Datable() bool {
+	a := &s.Access
+	plain := a.Proved() && a.NoCode() && a.Sequences == 0 && !a.LocksTables() && s.Options&(Describe|Privileged|CopiesIn) == 0
+	return plain && (a.Reads != "" || a.Writes != "") && !a.Reads.Meets(UnknownTables)
+}
+
 // Turn returns the row for which s queues, or zero. A Blind statement that is
 // on whole tables, or not Proved, may name some other lock in place of a row.
 func (s *Statement) Turn() Row {
@@ -359,6 +369,16 @@ func (r *Request) Changes() bool {
 		}
 	}
 	return false
+}
+
+// Datable reports whether r's answer, if it succeeds, comes in one message and tells only of rows in known tables.
+func (r *Request) Datable() bool {
+	for i := range r.Statements {
+		if !r.Statements[i].Datable() {
+			return false
+		}
+	}
+	return len(r.Statements) > 0 && r.Then <= Release && !r.Flags.Has(Hold|Prompt|Bulk|Large|ChangesSchema|SessionLocks)
 }
 
 // Tries reports whether r's statements are additions that are to be rolled back.

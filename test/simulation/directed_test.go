@@ -205,7 +205,7 @@ func TestDirectedSchedulesKeepEveryPromise(t *testing.T) {
 	if *onlySeed != 0 {
 		first, last, trace = *onlySeed, *onlySeed, os.Stdout
 	}
-	for _, d := range slices.Concat(directions, beatDirections, lockDirections) {
+	for _, d := range slices.Concat(directions, beatDirections, datedDirections, lockDirections) {
 		t.Run(d.name, func(t *testing.T) {
 			for seed := first; seed <= last && !t.Failed(); seed++ {
 				for c, what := range play(seed, trace, d.setUp).violations {

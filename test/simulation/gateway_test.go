@@ -30,13 +30,7 @@ type gateway struct {
 func (w *world) newGateway() *gateway {
 	g := &gateway{links: make([]*conn, w.shape.shards), schema: 1, clock: timestamp.Timestamp{Tick: w.lastTick}}
 	g.beats = w.newBeater(&g.process)
-	askBeat := func() uint64 {
-		if w.chance(w.shape.beatless) {
-			return 0
-		}
-		return g.beats.askBeat()
-	}
-	g.beats.keeper = proof.NewKeeper(askBeat, func() time.Duration { return w.now })
+	g.beats.keeper = proof.NewKeeper(&fickleBeats{beater: g.beats}, func() time.Duration { return w.now })
 	g.beats.askBeat()
 	return g
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -61,6 +62,8 @@ type try struct {
 	began, tripSent, commitSent int
 	// committed is set at the end, if its outcome row is there.
 	committed bool
+	// at is its commit's timestamp, which only checkDate may use.
+	at timestamp.Timestamp
 }
 
 // result is one run of an op.
@@ -264,11 +267,12 @@ const (
 	replanned
 	heldInCycle
 	answeredDeposed
+	spared
 	countKinds
 )
 
 var countNames = [countKinds]string{
 	"commits", "errors", "unknown outcomes", "silent retries", "rollbacks to savepoints", "commits settled after a lost answer",
 	"lookups", "snapshots moved by a shard", "faults", "WAL records lost", "batches planned again", "long waits while holding commits back",
-	"messages from a primary whose successor had started",
+	"messages from a primary whose successor had started", "answers that were spared their beat",
 }

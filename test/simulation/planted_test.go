@@ -232,6 +232,12 @@ var needDirection = []string{
 	"a transaction that only locks succeeds without a word from its shards",
 	"a new primary takes it that no table was ever locked",
 	"code does not wait for commits that have no real locks",
+	"a READ COMMITTED statement is spared its beat",
+	"a first statement is spared its beat",
+	"a beat serves the session's next transaction too",
+	"a round on one shard stands for a beat",
+	"a beat that has not come back dates a transaction",
+	"only an answer's last statements count for its date",
 }
 
 // source returns the file's path, and its text with the edit.
@@ -263,7 +269,7 @@ func (e edit) simulate(t *testing.T, tests string, flags ...string) (output stri
 
 //test:planted
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for i, bug := range plantedBugs {
+	for i, bug := range slices.Concat(plantedBugs, datedBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			if bug.source(t); testing.Short() || i >= alwaysPlanted && !*long {
 				t.Skip("it still applies, and runs with -long")

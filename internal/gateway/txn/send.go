@@ -43,7 +43,6 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	}
 	err = t.do(func() error {
 		t.chain.extend(time.Since(epoch))
-		t.hurryBeat()
 		r.core.Alone = len(t.active) == 0
 		return t.core.Send(&r.core)
 	})

@@ -118,14 +118,18 @@ type receiver struct {
 }
 
 func (r *receiver) Send(m link.Message) {
-	if _, asks := m.(*shardwire.Request); asks {
+	if request, asks := m.(*shardwire.Request); asks {
 		r.conduct.Asked(shards.Now())
+		if request.Then < shardwire.Prepare && !request.Flags.Has(shardwire.Dated) {
+			r.txn.hurryBeat()
+		}
 	}
 	r.port.Send(m)
 }
 
 func (r *receiver) SendLast(m link.Message) { r.port.SendLast(m) }
 func (r *receiver) Close()                  { r.port.Close() }
+func (r *receiver) Beaten() bool            { return r.port.Beaten() }
 
 // Receive implements link.Handler.
 func (r *receiver) Receive(kind link.Kind, payload []byte) {

@@ -123,6 +123,13 @@ func (c *Client) AskBeat() uint64 {
 	return c.want(false)
 }
 
+// NextBeat is AskBeat for a caller that is unlikely to wait for the beat, and calls AskBeat if it does.
+func (c *Client) NextBeat() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.asker.Next()
+}
+
 // Notify is Tick for a caller that has no goroutine to wait with. The listener gets serial back with the tick.
 func (c *Client) Notify(listener Listener, serial uint64) {
 	c.mu.Lock()

@@ -15,3 +15,13 @@ func (l *Ledger) LastShown(x Exposure, from timestamp.Timestamp) (last timestamp
 	}
 	return last
 }
+
+// ShowsAfter reports whether s's statements may have shown any commit later than from.
+func (l *Ledger) ShowsAfter(s *Sight, from timestamp.Timestamp) bool {
+	for e := range l.log.after(from) {
+		if s.mayShow(e) {
+			return true
+		}
+	}
+	return from.Less(l.log.indexed) || from.Less(l.log.start)
+}

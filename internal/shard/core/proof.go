@@ -30,12 +30,19 @@ func (c *Core) proveRequest(b *Branch) {
 // tellProof says in b's answer what its gateway has yet to prove. No standby acknowledges a commit or a vote after its promise of a later term.
 func (c *Core) tellProof(b *Branch, proved bool) {
 	done := &b.Done
-	done.Beat, done.Stands = c.coverage.Latest(), !proved || b.entry != nil && b.failure == nil
+	done.Beat, done.Stands = c.coverage.Latest(), !proved || b.entry != nil && b.failure == nil || c.isDated(b)
 	if proved {
 		b.date(done)
 	} else {
 		b.dateUnproved(done)
 	}
+}
+
+// isDated reports whether b's answer is the one that it would have got at its Request's Beat, which its round covers.
+// A successor may have served since, as it may a moment after any answer. See journal/one-beat.md.
+func (c *Core) isDated(b *Branch) bool {
+	r := b.Request
+	return r.Flags.Has(shardwire.Dated) && b.failure == nil && b.runs == 1 && !c.Ledger.ShowsAfter(&b.sight, timestamp.Timestamp{Tick: r.Beat.Tick})
 }
 
 // proveClock comes before statements run, so that a round which their answer may need runs beside them.

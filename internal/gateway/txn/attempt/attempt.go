@@ -58,11 +58,13 @@ type Env interface {
 	Unknown(why string) error
 }
 
-// Port is the sending end of a stream, such as a link.Stream.
+// Port is the sending end of a stream, such as a proof.Stream.
 type Port interface {
 	Send(link.Message)
 	SendLast(link.Message)
 	Close()
+	// Beaten reports whether a beat has come back that began after the last Request.
+	Beaten() bool
 }
 
 // Level is a transaction's isolation.

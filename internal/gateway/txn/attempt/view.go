@@ -34,6 +34,8 @@ type view struct {
 	// inherited says that the snapshot is a calling statement's, and ungated that no branch holds commits back for it.
 	// A branch then restarts the transaction if what it reads has changed since.
 	inherited, ungated bool
+	// dated says that a beat has begun and come back since the first query at REPEATABLE READ. The snapshot need be no later than that.
+	dated bool
 	// retired says that no later Request will need the snapshot.
 	retired bool
 	// read says that such a branch went on to a statement that is not exempt, and missed that one found no row.
@@ -140,6 +142,7 @@ func (a *Attempt) Pinned() timestamp.Timestamp {
 func (a *Attempt) Horizon() timestamp.Timestamp {
 	v := &a.view
 	if !a.started || a.level != RepeatableRead || v.at.IsZero() {
+		v.dated = false
 		return timestamp.Timestamp{}
 	}
 	if v.stale = v.stale || len(v.seen) == 0 && !a.HasStreams(); v.stale {
@@ -272,6 +275,7 @@ func (a *Attempt) takeTick(r *Run) {
 		v.floor = timestamp.Max(v.floor, tick)
 		v.stale = false
 	}
+	v.dated = v.dated || a.level == RepeatableRead && r.wave.sight == shared
 	if r.Commit {
 		a.commit.tick = tick // the whole batch came before it
 	}
@@ -393,6 +397,7 @@ func (a *Attempt) learn(c *Call, done *shardwire.Done) {
 	}
 	v.floor = timestamp.Max(v.floor, done.Floor)
 	v.missed = v.missed || done.Missed
+	v.dated = v.dated || c.request.Datable() && c.stream.port.Beaten()
 	c.missed, c.at = done.Missed, timestamp.Max(c.request.View.At, done.At)
 	c.recent = done.Recent
 	switch mode := c.request.View.Mode; {

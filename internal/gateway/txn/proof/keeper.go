@@ -4,6 +4,7 @@
 // it led at that beat's Started. Beside the Request, the gateway asks the oracle for another beat. If that has no later Started,
 // then no term of any shard has started since, and so nobody else had served the shard when the Request left.
 // If it has, or is late, the primary is asked for a round. No clock is trusted. See journal/beat.md.
+// A Dated Request's answer is likely to stand without that, so its beat is asked for only if it does not.
 package proof
 
 import (
@@ -30,10 +31,17 @@ type Port interface {
 	Close()
 }
 
+// Beats names the first beat that begins after the call, or gives zero if no beat is worth waiting for.
+type Beats interface {
+	// AskBeat sees to it that the beat begins, and NextBeat does not.
+	AskBeat() uint64
+	NextBeat() uint64
+}
+
 // Keeper has the answers that wait, for a whole gateway. Its methods are safe for concurrent use. It calls nothing under its lock.
 type Keeper struct {
-	askBeat func() uint64
-	now     func() time.Duration
+	beats Beats
+	now   func() time.Duration
 
 	mu sync.Mutex
 	// known is the latest beat that the oracle or any shard has told of.
@@ -45,10 +53,9 @@ type Keeper struct {
 	rounds  map[Link]*round
 }
 
-// NewKeeper takes a function that returns the serial of the first beat to begin after its call, or zero if no beat is worth waiting for.
-// The time is only for Stream.Waited.
-func NewKeeper(askBeat func() uint64, now func() time.Duration) *Keeper {
-	return &Keeper{askBeat: askBeat, now: now, rounds: map[Link]*round{}}
+// NewKeeper takes the time only for Stream.Waited.
+func NewKeeper(beats Beats, now func() time.Duration) *Keeper {
+	return &Keeper{beats: beats, now: now, rounds: map[Link]*round{}}
 }
 
 // claim is what would prove a Request's answers: a beat from serial on with no later start. The zero value needs nothing.

@@ -60,6 +60,11 @@ func (u *user) want(t *testing.T, want ...string) {
 	}
 }
 
+type beats func() uint64
+
+func (b beats) AskBeat() uint64  { return b() }
+func (b beats) NextBeat() uint64 { return b() }
+
 // rig has had beat 1, which told of a start at 10. Beat 2 is next.
 type rig struct {
 	*Keeper
@@ -67,7 +72,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	r := &rig{Keeper: NewKeeper(func() uint64 { return 2 }, func() time.Duration { return 0 })}
+	r := &rig{Keeper: NewKeeper(beats(func() uint64 { return 2 }), func() time.Duration { return 0 })}
 	r.Beaten(1, timestamp.Beat{Tick: 20, Started: 10})
 	return r
 }
@@ -153,7 +158,7 @@ func (c *counter) Receive(kind link.Kind, _ []byte) {
 func TestLinksAndBeatsRunSideBySide(t *testing.T) {
 	const requests = 500
 	var begun atomic.Uint64
-	k := NewKeeper(func() uint64 { return begun.Load() + 1 }, func() time.Duration { return 0 })
+	k := NewKeeper(beats(func() uint64 { return begun.Load() + 1 }), func() time.Duration { return 0 })
 	var links sync.WaitGroup
 	var running atomic.Int64
 	for range 4 {

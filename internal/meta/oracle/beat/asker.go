@@ -60,6 +60,9 @@ func (a *Asker) Want(starts bool) uint64 {
 	return a.wanted
 }
 
+// Next returns the same, and leaves it to others whether that begins.
+func (a *Asker) Next() uint64 { return a.begun + 1 }
+
 // Confirmed returns the last beat that has had enough answers. It stands for all earlier ones.
 func (a *Asker) Confirmed() uint64 { return a.confirmed }
 
