@@ -36,7 +36,7 @@ The cost is a dependence on about a dozen log messages, so the log's language an
 
 ## Rewinding on PostgreSQL 15
 
-In a run of 38 mixed faults, four rewinds failed and fell back to a whole copy. `pg_rewind` 15 takes the target's timeline from its last checkpoint, and the checkpoint that follows a promotion is spread out, so a primary that failed within minutes had none on its own timeline. On 15 a new primary now asks for an immediate checkpoint once it serves. Later versions look at the recovery position too, and are spared that burst of writes.
+In a run of 38 mixed faults, four rewinds failed and fell back to a whole copy. `pg_rewind` 15 takes the target's timeline from its last checkpoint, and the checkpoint that follows a promotion is spread out, so a primary that failed within minutes had none on its own timeline. On 15 a new primary now asks for an immediate checkpoint once it serves. Later versions look at the recovery position too, and are spared that burst of writes. [Now 15 is shown that position too](rejoining.md).
 
 ## A record torn at a segment's end
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
 // Inventory lists the databases' files at one moment. Replay silently makes a missing file
@@ -78,14 +80,21 @@ func (e *Extents) Inventory(settled uint32) (Inventory, error) {
 	return taken, nil
 }
 
-// ChangedSince returns the files that are new or have been written to.
-func (i Inventory) ChangedSince(before Inventory) (names []string) {
+// ChangedSince returns what a rewind has written. In a relation's file that was there, that is its growth
+// and the pages that the member's own WAL named. If those are nil, each file that has changed counts whole.
+func (i Inventory) ChangedSince(before Inventory, named Parts) Parts {
+	changed := Parts{}
 	for name, file := range i.files {
-		if file != before.files[name] {
-			names = append(names, name)
+		old, was := before.files[name]
+		if file == old {
+			continue
+		}
+		changed[name] = []span{wholeFile}
+		if parsed, known := bounds.ParseFile(name); known && parsed.HasLength() && was && old.inode == file.inode && named != nil {
+			changed[name] = append(named[name], span{int(old.size / pageSize), wholeFile.beyond})
 		}
 	}
-	return names
+	return changed
 }
 
 // ClientsFiles returns those that hold the data of a relation that initdb did not make.

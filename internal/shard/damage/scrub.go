@@ -56,8 +56,8 @@ type Scrub struct {
 	requests chan request
 	waiting  []request
 	hurried  bool
-	// only, if not nil, has the files to which that pass keeps.
-	only map[string]bool
+	// only, if not nil, has the pages to which that pass keeps.
+	only Parts
 }
 
 type reading struct {
@@ -102,7 +102,7 @@ func (c *Scrub) run(ctx context.Context, passed chan<- struct{}) {
 		c.busyUntil = max(c.busyUntil, alarm.Now()-scrubBurst*scrubShare)
 		c.rest(ctx, alarm.Pulse())
 		served := c.waiting
-		c.waiting, c.hurried, c.only = nil, len(served) > 0, filesOf(served)
+		c.waiting, c.hurried, c.only = nil, len(served) > 0, partsOf(served)
 		maps.DeleteFunc(c.readings, func(name string, _ reading) bool { return c.hurried && c.covers(name) })
 		err := c.round(ctx)
 		for _, r := range served {
@@ -127,25 +127,25 @@ func (c *Scrub) hasComparedAll() bool {
 	return len(c.compared) > 0
 }
 
-// filesOf returns nil for all files.
-func filesOf(requests []request) (files map[string]bool) {
+// partsOf returns nil for all files.
+func partsOf(requests []request) (parts Parts) {
 	for _, r := range requests {
 		if len(r.files) == 0 {
 			return nil
 		}
-		if files == nil {
-			files = map[string]bool{}
+		if parts == nil {
+			parts = Parts{}
 		}
-		for _, name := range r.files {
-			files[name] = true
+		for name, spans := range parseParts(r.files) {
+			parts[name] = joined(append(parts[name], spans...), 0)
 		}
 	}
-	return files
+	return parts
 }
 
-func (c *Scrub) covers(name string) bool { return c.only == nil || c.only[name] }
+func (c *Scrub) covers(name string) bool { return c.only == nil || c.only[name] != nil }
 
-// Hurry returns once the named files, or else all of the latest measurement, have been read.
+// Hurry returns once the named files or the Words of some Parts, or else all of the latest measurement, have been read.
 func (c *Scrub) Hurry(ctx context.Context, files []string) error {
 	answer := make(chan error, 1)
 	select {
@@ -250,25 +250,35 @@ func (c *Scrub) read(ctx context.Context, name string) error {
 	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_SIZE|unix.STATX_CTIME, &stat); err != nil {
 		return err
 	}
-	c.readings[name] = reading{alarm.Now(), stat.Ctime}
+	spans := []span{wholeFile}
+	if c.only != nil {
+		spans = c.only[name]
+	}
+	if spans[0] == wholeFile {
+		c.readings[name] = reading{alarm.Now(), stat.Ctime}
+	} else {
+		c.isCompared = false
+	}
 	parsed, _ := bounds.ParseFile(name)
 	if isUnlogged := !parsed.IsLog() && c.dir.exists(parsed.First().String()+"_init"); isUnlogged {
 		return nil
 	}
-	for first := 0; first < int(stat.Size/pageSize); first += chunkPages {
-		if err := c.pace(ctx); err != nil {
-			return err
-		}
-		if err := c.readChunk(ctx, parsed, file, first); err != nil {
-			return err
+	for _, s := range spans {
+		for first := s.first; first < min(s.beyond, int(stat.Size/pageSize)); first += chunkPages {
+			if err := c.pace(ctx); err != nil {
+				return err
+			}
+			if err := c.readChunk(ctx, parsed, file, first, min(chunkPages, s.beyond-first)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, first int) error {
+func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, first, count int) error {
 	checkpoint := c.tracker.checkpoint()
-	n, err := file.ReadAt(c.buffer, int64(first)*pageSize)
+	n, err := file.ReadAt(c.buffer[:count*pageSize], int64(first)*pageSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

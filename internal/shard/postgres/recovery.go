@@ -27,28 +27,34 @@ func (s *storage) forgetPromotion(c control) error {
 	if err != nil || point.LSN == 0 || !c.ledLast() {
 		return nil
 	}
+	return s.editControl(point.LSN, func(file []byte) { binary.NativeEndian.PutUint64(file[recoveryPointAt:], 0) })
+}
+
+// showTimeline takes the end of a settled server's log, before a rewind replaces its control file. Before 16, pg_rewind takes the
+// last checkpoint's timeline for the server's. It then fails on a member that has had no checkpoint since the last promotion.
+func (s *storage) showTimeline(end wal.Position) error {
+	return s.editControl(end.LSN, func(file []byte) { binary.NativeEndian.PutUint32(file[checkpointTimelineAt:], uint32(end.Timeline)) })
+}
+
+// The offsets of checkPointCopy.ThisTimeLineID and minRecoveryPoint are the same in 15 to 18. That of the checksum, which ends the contents, is not.
+const checkpointTimelineAt, recoveryPointAt = 48, 136
+
+// editControl changes a control file that has this recovery point.
+func (s *storage) editControl(point wal.LSN, edit func(file []byte)) error {
+	const sector = 512
 	file, err := s.root.ReadFile(controlFile)
 	if err != nil {
 		return err
 	}
-	if err := clearRecoveryPoint(file, point.LSN); err != nil {
-		return err
-	}
-	return s.write(controlFile, string(file), true)
-}
-
-func clearRecoveryPoint(file []byte, point wal.LSN) error {
-	// The offset of minRecoveryPoint is the same in 15 to 18. That of the checksum, which ends the contents, is not.
-	const offset, sector = 136, 512
 	order, table := binary.NativeEndian, crc32.MakeTable(crc32.Castagnoli)
-	if len(file) < sector || wal.LSN(order.Uint64(file[offset:])) != point {
+	if len(file) < sector || wal.LSN(order.Uint64(file[recoveryPointAt:])) != point {
 		return errors.New("the control file has an unknown layout")
 	}
-	for end := offset + 8; end < sector; end += 4 {
+	for end := recoveryPointAt + 8; end < sector; end += 4 {
 		if order.Uint32(file[end:]) == crc32.Checksum(file[:end], table) {
-			order.PutUint64(file[offset:], 0)
+			edit(file)
 			order.PutUint32(file[end:], crc32.Checksum(file[:end], table))
-			return nil
+			return s.write(controlFile, string(file), true)
 		}
 	}
 	return errors.New("the control file has no checksum")

@@ -59,10 +59,14 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 	if err != nil {
 		return err
 	}
+	named := s.pagesToRewind(ctx, end, fork)
+	if err := s.showTimeline(end); err != nil {
+		return err
+	}
 	if err := s.rewindFiles(ctx, upstream.Addr, fork); err != nil {
 		return err
 	}
-	if err := s.vouchForChanges(ctx, upstream, before); err != nil {
+	if err := s.vouchForChanges(ctx, upstream, before, named); err != nil {
 		return err
 	}
 	crashpoint.Reach("rewind-copied")
@@ -104,13 +108,24 @@ func (s *Server) rewindFiles(ctx context.Context, source string, fork wal.LSN) e
 	return s.sync(walDir)
 }
 
-// vouchForChanges has the source look at the files that a rewind has written to, since that verifies no page.
-func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before damage.Inventory) error {
+// pagesToRewind returns those that a stopped server's log names since its last checkpoint before a fork, or nil if it cannot tell.
+func (s *Server) pagesToRewind(ctx context.Context, end wal.Position, fork wal.LSN) damage.Parts {
+	c, err := s.readControl(ctx)
+	checkpoint, unknown := wal.ParseLSN(c.checkpoint())
+	named := damage.Parts{}
+	if err != nil || unknown != nil || checkpoint >= fork || s.scanWAL(end, checkpoint, named.NoteBlocks) != nil {
+		return nil
+	}
+	return named
+}
+
+// vouchForChanges has the source look at the pages that a rewind has copied, since that verifies none.
+func (s *Server) vouchForChanges(ctx context.Context, upstream Upstream, before damage.Inventory, named damage.Parts) error {
 	after, err := s.data().Inventory()
 	if err != nil {
 		return err
 	}
-	return s.askVouch(ctx, upstream, dataDir, after.ChangedSince(before)...)
+	return s.askVouch(ctx, upstream, dataDir, after.ChangedSince(before, named).Words()...)
 }
 
 // setAside links the segments that lie before the fork's into partialDir, since pg_rewind removes what its source does not list.

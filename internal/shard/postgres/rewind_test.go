@@ -71,3 +71,26 @@ func TestRewindKeepsNoPageOfAnUnfinishedIndex(t *testing.T) {
 		t.Error("the table has pages of the index")
 	}
 }
+
+func TestPrimaryThatFailsBeforeItsFirstCheckpointIsRewound(t *testing.T) {
+	o := options(t)
+	o.MaxWALMB = 512
+	a, b := pair(t, o, options(t))
+	// Each dirty page makes the checkpoint that follows a promotion take longer.
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 100000) v")
+	a.Stop(0)
+	a.promote(3)
+	check(b.follow(a, 3))
+	b.fence()
+	a.sql("DELETE FROM t WHERE v = 1")
+	a.Stop(0)
+	if timeline := must(a.readControl(a.ctx))["Latest checkpoint's TimeLineID"]; timeline != "2" {
+		t.Fatalf("it has a checkpoint on timeline %s, so this test no longer tests anything", timeline)
+	}
+	history := b.promote(4)
+	fork := history.ForkFrom(a.fence())
+	upstream, _ := a.admittedBy(b, 4)
+	check(a.Rewind(a.ctx, upstream, fork))
+	a.promote(5)
+	a.expect("SELECT count(*) FROM t", "100000")
+}

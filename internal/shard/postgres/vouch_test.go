@@ -54,6 +54,34 @@ func TestNoRewindFromDamagedFilesCounts(t *testing.T) {
 	}
 }
 
+// Damage to a page that is not copied stops no rewind, which shows that the source has not read the whole file.
+func TestRewindHasItsSourceReadJustThePagesThatItCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		page     int64
+		isCopied bool
+	}{"changed after the fork": {0, true}, "unchanged": {20, false}, "only on the source": {60, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := pair(t, options(t), options(t))
+			a.sql("CREATE TABLE t WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10000) v")
+			a.checkpoint()
+			check(b.follow(a, 2))
+			b.fence()
+			a.sql("DELETE FROM t WHERE ctid = '(0,1)'")
+			history := b.promote(3)
+			b.sql("INSERT INTO t SELECT generate_series(1, 10000)")
+			b.checkpoint()
+			a.Stop(0)
+			fork := history.ForkFrom(a.fence())
+			upstream, _ := a.admittedBy(b, 3)
+			b.overwrite(b.fileOf("t"), c.page, bytes.Repeat([]byte{0x5a}, 512))
+			if err := a.Rewind(a.ctx, upstream, fork); (err != nil) != c.isCopied || err != nil && !strings.Contains(err.Error(), "is damaged") {
+				t.Errorf("a rewind gave %v", err)
+			}
+		})
+	}
+}
+
 // Through a fault of PostgreSQL's, an index can name a page beyond its end on every member alike.
 func TestErrorThatTheFilesDoNotBearOutStopsNoCopy(t *testing.T) {
 	a, b := pair(t, options(t), options(t))
