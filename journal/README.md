@@ -37,6 +37,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
 | | [page-bounds](page-bounds.md) | What may a page be compared with as it is read, with no false alarm? |
 | | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
+| | [guard-threads](guard-threads.md) | What is the least that a checked read can cost, and can most reads go unchecked? |
+| | [rejoining](rejoining.md) | Why did rewinds fail, and what of a rejoining still grows with the data? |
 | | [missing-files](missing-files.md) | How does a lost file stop an answer, when stored code can catch its error? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
 | | [warm-failover](warm-failover.md) | Why did a stall at the peak feed itself, and a killed primary take a second to be missed? |

@@ -39,6 +39,8 @@ How is a page checked before PostgreSQL uses it? [Page bounds](page-bounds.md) s
 
 ## Cost
 
+*The runs of this section have been replaced by [threads of the guard's own](guard-threads.md).*
+
 The aim was under 5% of the main job. **It is missed where the data outgrows the buffers,** and met where it fits. The first figures here are from before [the calls were made cheaper](#making-the-calls-cheaper).
 
 [cost.sh](page-guard/cost.sh) ran with the guard off and on in turn, on an idle virtual machine of 32 AMD EPYC cores, with PostgreSQL 15. Servers had 10 cores, and the files were in memory, so no disk's delay hides anything. Both sides keep the bounds, whose own cost is therefore left out. The guard still started a goroutine for each call then.

@@ -1,9 +1,6 @@
 package cores
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 // Borrow runs f with up to so many more threads, and off any seats. That time counts toward no load.
 func Borrow(more int, f func()) {
@@ -17,9 +14,9 @@ func Borrow(more int, f func()) {
 		moveIfNew(All)
 		defer sitDown()
 	}
-	runtime.GOMAXPROCS(min(threads.now+more, threads.most))
+	setThreads(min(threads.now+more, threads.most))
 	f()
-	runtime.GOMAXPROCS(threads.now)
+	setThreads(threads.now)
 	at := time.Since(started)
 	due.Store(int64(at + period))
 	last.renew(at, nested)

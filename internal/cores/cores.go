@@ -127,7 +127,7 @@ func Adjust() {
 		seated.fit(load, len(idle))
 	}
 	if threads != nil && fitThreads(load, int64(at) < spreadUntil.Load()) {
-		runtime.GOMAXPROCS(threads.now)
+		setThreads(threads.now)
 	}
 	if nested != nil {
 		nested.fit(idle, load.Running+load.Guests)
@@ -171,7 +171,11 @@ func move(to *Set) {
 	place.Store(to)
 	// A thread that starts during the first pass may inherit the old set.
 	for range 2 {
-		eachThread(func(id int) { _ = unix.SchedSetaffinity(id, to) })
+		eachThread(func(id int) {
+			if _, roams := dedicated[id]; !roams {
+				_ = unix.SchedSetaffinity(id, to)
+			}
+		})
 	}
 }
 

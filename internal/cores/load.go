@@ -51,8 +51,9 @@ func (s *sample) renew(at time.Duration, n *nest) (load Load, idle []float64) {
 	running, _ := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 	now := sample{kernel: s.kernel, at: at, running: running, idle: s.kernel.idle()}
 	share := func(grown time.Duration) float64 { return float64(max(0, grown)) / float64(at-s.at) }
-	load.Running, idle = share(now.running-s.running), make([]float64, len(now.idle))
-	load.Guests = share(guestTime())
+	serving := dedicatedTime()
+	load.Running, idle = share(now.running-s.running-serving), make([]float64, len(now.idle))
+	load.Guests = share(guestTime() + serving)
 	for i := range s.idle {
 		idle[i] = min(1, share(now.idle[i]-s.idle[i]))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"syscall"
 	"time"
@@ -32,17 +33,14 @@ type test func() (*bounds.Loss, error)
 // JudgeRead takes what PostgreSQL is reading into its shared memory, before that read returns. It fails with a sign
 // of damage, or with an error that IsHardship, after which it may be asked again.
 func (t *Tracker) JudgeRead(name string, offset int64, asked int, got []byte) error {
-	return t.eachRead(name, offset, asked, got, t.judge, t.judgeZeros)
-}
-
-// eachRead shows each page to judge, and a relation's pages of zeros then to zeros too.
-func (t *Tracker) eachRead(name string, offset int64, asked int, got []byte, judge func(test) error, zeros func(bounds.File, int, []byte) error) error {
 	file, known := bounds.ParseFile(name)
-	for at := 0; known && offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
-		page, content := (int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]
-		err := judge(t.testRead(file, page, content))
-		if err == nil && file.HasLength() && bounds.Page(content).IsZeros() {
-			err = zeros(file, page, content)
+	if !known {
+		return nil
+	}
+	for page, content := range pagesOf(offset, asked, got) {
+		err := t.judge(t.testRead(file, page, content))
+		if err == nil && isEmptyPage(file, content) {
+			err = t.judgeZeros(file, page, content)
 		}
 		if err != nil {
 			return err
@@ -50,6 +48,19 @@ func (t *Tracker) eachRead(name string, offset int64, asked int, got []byte, jud
 	}
 	return nil
 }
+
+// pagesOf gives each page of a read, with as much of it as the file has.
+func pagesOf(offset int64, asked int, got []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for at := 0; offset%bounds.PageSize == 0 && at+bounds.PageSize <= asked; at += bounds.PageSize {
+			if !yield((int(offset)+at)/bounds.PageSize, got[min(at, len(got)):min(at+bounds.PageSize, len(got))]) {
+				return
+			}
+		}
+	}
+}
+
+func isEmptyPage(file bounds.File, content bounds.Page) bool { return file.HasLength() && content.IsZeros() }
 
 func (t *Tracker) testRead(file bounds.File, page int, content []byte) test {
 	return func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }
@@ -61,7 +72,16 @@ func (t *Tracker) JudgeLength(name string, size func() (int64, error)) error {
 	if !known || !file.HasLength() {
 		return nil
 	}
-	return t.judge(t.testLength(file, size))
+	test := t.testLength(file, size)
+	return t.judge(func() (*bounds.Loss, error) {
+		loss, err := test()
+		// A rollback empties its files before its record is flushed, and replay may then meet them.
+		// Only the catalog can tell, which CheckLengths asks. Their pages keep their bounds meanwhile.
+		if _, wasShort := t.short[file]; wasShort && !t.leads {
+			return nil, err
+		}
+		return loss, err
+	})
 }
 
 func (t *Tracker) testLength(file bounds.File, size func() (int64, error)) test {

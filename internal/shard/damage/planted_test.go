@@ -33,6 +33,9 @@ var plantedBugs = []struct {
 	{"a read is judged by bounds that lag", "TestPrimaryKnowsAWriteAsSoonAsItIsFlushed", []change{
 		{"judge.go", "t.lockAfter(readSteps)", "t.mu.Lock()"},
 	}},
+	{"a quick check takes the WAL for unchanged", "TestQuickCheckKnowsAWriteAsSoonAsItIsFlushed", []change{
+		{"tracker.go", "t.files.IsBlank(t.scanner.At())", "true"},
+	}},
 	{"what replay has yet to reach excuses nothing", "TestLossOfPowerOnAllMembersRaisesNoAlarm", []change{
 		{"judge.go", "t.set.Foresee(r, nil)", ""},
 		{"judge.go", "t.set.Foresee(r, loss)", ""},

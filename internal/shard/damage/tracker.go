@@ -58,13 +58,16 @@ type Tracker struct {
 	// removals is nil unless this is a primary whose files are watched.
 	removals atomic.Pointer[removals]
 
-	mu      sync.Mutex
+	// Only Quick shares the lock.
+	mu      sync.RWMutex
 	control control
 	files   replicate.Segments
 	log     wal.Log
 	// The set of bounds and its scanner are nil while nothing is tracked. They never take a record before PostgreSQL has applied it.
 	set     *bounds.Set
 	scanner *wal.Scanner
+	// settled, if not zero, is a limit up to which the scanner has taken all that it can.
+	settled wal.LSN
 	// horizon is that of bounds.Marks.
 	horizon wal.Position
 	// own says that the history's last timeline is this member's, and leads that no other will follow.
@@ -145,7 +148,7 @@ func IsHardship(err error) bool {
 
 // begin takes on a set of bounds. It and the methods down to notePrepared need the lock.
 func (t *Tracker) begin(set *bounds.Set, at wal.LSN) {
-	t.set, t.scanner = set, t.log.Scanner(at)
+	t.set, t.scanner, t.settled = set, t.log.Scanner(at), 0
 	t.passed.Store(uint64(at))
 }
 
@@ -166,7 +169,7 @@ func (t *Tracker) setHistory(history wal.History) {
 		t.set, t.scanner = nil, nil
 	}
 	t.files.Close()
-	t.log.History, t.files.History, t.own = history, history, false
+	t.log.History, t.files.History, t.own, t.settled = history, history, false, 0
 	t.checkHorizon()
 }
 
@@ -278,8 +281,20 @@ func (t *Tracker) lockAfter(steps int) {
 
 // takeStep needs the lock, and a scanner.
 func (t *Tracker) takeStep() (isLast bool) {
-	until := t.scanner.At() + step
-	return t.scan(until, t.applied()) != nil || t.scanner == nil || t.scanner.At() < until
+	until, limit := t.scanner.At()+step, t.applied()
+	if t.leadsAndHasAll() || t.hardship == nil && limit == t.settled {
+		return true
+	}
+	err := t.scan(until, limit)
+	if isLast = err != nil || t.scanner == nil || t.scanner.At() < until; isLast && err == nil && !t.leads {
+		t.settled = limit
+	}
+	return isLast
+}
+
+// leadsAndHasAll reports whether a primary has written no record that is not noted. It changes nothing, so the lock may be shared.
+func (t *Tracker) leadsAndHasAll() bool {
+	return t.leads && t.scanner != nil && t.hardship == nil && t.files.IsBlank(t.scanner.At())
 }
 
 // Consistent tells the Tracker that PostgreSQL has reached a consistent state.

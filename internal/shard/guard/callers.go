@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -20,7 +22,7 @@ type callers struct {
 	// dataDir has a slash at each end.
 	dataDir string
 	covers  func(string) bool
-	asOwner func(func())
+	asOwner func() (restore func())
 	files   files
 	// shared is PostgreSQL's main shared memory, which all its processes inherit.
 	shared atomic.Pointer[region]
@@ -39,13 +41,13 @@ func refusal(err error) error {
 // sharedRead returns the part of its file that a call reads into shared memory, if it does.
 func (p *callers) sharedRead(c *call) (_, _ int64, err error) {
 	if p.shared.Load() == nil {
-		if p.asOwner(func() { err = p.findShared(c) }); err != nil || p.shared.Load() == nil {
+		if err = p.findShared(c); err != nil || p.shared.Load() == nil {
 			return 0, 0, refusal(err)
 		}
 	}
 	address, size, offset := c.args[1], c.args[2], c.args[3]
 	if c.number != unix.SYS_PREAD64 {
-		p.asOwner(func() { address, size, err = readVectors(c, address, size) })
+		address, size, err = p.readVectors(c, address, size)
 	}
 	if err != nil || offset%pageSize != 0 || !p.shared.Load().contains(address) {
 		return 0, 0, refusal(err)
@@ -56,9 +58,10 @@ func (p *callers) sharedRead(c *call) (_, _ int64, err error) {
 // findShared takes the largest mapping that is shared and writable, if there is one yet.
 func (p *callers) findShared(c *call) error {
 	// If the kernel refuses this, it had better do so at the start.
-	if _, _, err := readVectors(c, 0, 0); err != nil {
+	if _, _, err := p.readVectors(c, 0, 0); err != nil {
 		return err
 	}
+	defer p.asOwner()()
 	process, err := procfs.NewProc(int(c.pid))
 	if err != nil {
 		return err
@@ -80,17 +83,38 @@ func (p *callers) findShared(c *call) error {
 	return nil
 }
 
+// entry returns one of the caller's directory in /proc, to be released. If it was kept, it may be of an earlier process with that id, and then has no contents.
+func (p *callers) entry(c *call, name string) (*file, error) {
+	id := identity{inode: uint64(c.pid), entry: name}
+	if f := p.files.take(id); f != nil {
+		return f, nil
+	}
+	fd, err := unix.Open(c.proc(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{fd: fd}
+	p.files.keep(id, f)
+	return f, nil
+}
+
 // readVectors returns where the first of a caller's iovecs points, and the size of all.
-func readVectors(c *call, at, count uint64) (address, size uint64, err error) {
-	const vectorSize, maxVectors = 16, 1024
-	memory, err := unix.Open(c.proc("mem"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+func (p *callers) readVectors(c *call, at, count uint64) (address, size uint64, err error) {
+	const vectorSize, usualVectors, maxVectors = 16, 32, 1024
+	defer p.asOwner()()
+	memory, err := p.entry(c, "mem")
 	if err != nil {
 		return 0, 0, err
 	}
-	defer unix.Close(memory)
-	vectors := make([]byte, min(count, maxVectors)*vectorSize)
-	if _, err := unix.Pread(memory, vectors, int64(at)); err != nil || count == 0 {
-		return 0, 0, err
+	defer memory.release()
+	if count == 0 {
+		return 0, 0, nil
+	}
+	vectors := append(make([]byte, 0, usualVectors*vectorSize), make([]byte, min(count, maxVectors)*vectorSize)...)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(memory.fd), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(at), 0, 0)
+	if errno != 0 || int(n) < len(vectors) {
+		p.files.forget(memory)
+		return 0, 0, cmp.Or(errno, unix.ESRCH)
 	}
 	for vector := range slices.Chunk(vectors, vectorSize) {
 		size += binary.NativeEndian.Uint64(vector[8:])
@@ -98,24 +122,32 @@ func readVectors(c *call, at, count uint64) (address, size uint64, err error) {
 	return binary.NativeEndian.Uint64(vectors), size, nil
 }
 
-// fileOf returns a file to be released, or nil for a descriptor that is not open. In a hurry it opens none.
-func (p *callers) fileOf(c *call, hurries bool) (f *file, err error) {
-	link := c.proc("fd/" + strconv.Itoa(int(int32(c.args[0]))))
-	p.asOwner(func() {
-		var stat unix.Statx_t
-		if statNow(unix.AT_FDCWD, link, &stat) == nil {
-			f = p.files.take(identityOf(&stat))
-		}
-		if f == nil && hurries {
-			err = errSlow
-		} else if f == nil {
-			f, err = p.open(link)
-		}
-	})
+// fileOf returns a file to be released, or nil for a descriptor that is not open.
+func (p *callers) fileOf(c *call) (f *file, err error) {
+	defer p.asOwner()()
+	descriptor := strconv.Itoa(int(int32(c.args[0])))
+	if f = p.kept(c, descriptor); f == nil {
+		f, err = p.open(c.proc("fd/" + descriptor))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return f, refusal(err)
+}
+
+// kept returns a caller's file if that is open here too.
+func (p *callers) kept(c *call, descriptor string) *file {
+	descriptors, err := p.entry(c, "fd")
+	if err != nil {
+		return nil
+	}
+	defer descriptors.release()
+	var stat unix.Statx_t
+	if statNow(descriptors.fd, descriptor, &stat) != nil {
+		p.files.forget(descriptors)
+		return nil
+	}
+	return p.files.take(identityOf(&stat))
 }
 
 // open learns all from its own descriptor, since a signal may have let the caller go on to another file.

@@ -16,17 +16,19 @@ import (
 var maxFiles = func() int {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // or else none does
-	return int(min(limit.Cur/16, 1024))
+	return int(min(limit.Cur/16, 16<<10))
 }()
 
 // identity is a file's own for as long as that is open.
 type identity struct {
 	major, minor uint32
 	inode        uint64
+	// entry is set for one of a process's in /proc. The inode is then that process's id.
+	entry string
 }
 
 func identityOf(stat *unix.Statx_t) identity {
-	return identity{stat.Dev_major, stat.Dev_minor, stat.Ino}
+	return identity{major: stat.Dev_major, minor: stat.Dev_minor, inode: stat.Ino}
 }
 
 // statNow is for a file that somebody has open, so that it waits for no disk.
@@ -42,18 +44,18 @@ func statNow(dir int, name string, stat *unix.Statx_t) error {
 
 // files are those that calls have lately named. Its methods are safe for concurrent use.
 type files struct {
-	mu    sync.Mutex
+	mu    sync.RWMutex
 	open  map[identity]*file
 	ended bool
 }
 
 // take returns one to be released, or nil.
 func (s *files) take(id identity) *file {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	f := s.open[id]
 	if f != nil {
-		f.used = true
+		f.used.Store(true)
 		f.users.Add(1)
 	}
 	return f
@@ -61,15 +63,27 @@ func (s *files) take(id identity) *file {
 
 // keep takes a new file, which its caller is to release too.
 func (s *files) keep(id identity, f *file) {
+	f.id = id
 	f.users.Store(1)
+	f.used.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
 		s.open = map[identity]*file{}
 	}
 	if !s.ended && len(s.open) < maxFiles && s.open[id] == nil {
-		s.open[id], f.used = f, true
+		s.open[id] = f
 		f.users.Add(1)
+	}
+}
+
+// forget takes a file that its caller has yet to release.
+func (s *files) forget(f *file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open[f.id] == f {
+		delete(s.open, f.id)
+		f.release()
 	}
 }
 
@@ -77,12 +91,11 @@ func (s *files) closeIdle() {
 	s.mu.Lock()
 	var idle []*file
 	maps.DeleteFunc(s.open, func(_ identity, f *file) bool {
-		if !f.used {
-			idle = append(idle, f)
-			return true
+		if f.used.Swap(false) {
+			return false
 		}
-		f.used = false
-		return false
+		idle = append(idle, f)
+		return true
 	})
 	s.mu.Unlock()
 	for _, f := range idle {
@@ -106,10 +119,11 @@ func (s *files) end() {
 type file struct {
 	// dir and name make up its path. They are empty if it is not covered.
 	dir, name string
+	id        identity
 	fd        int
 	inMemory  bool
 	users     atomic.Int32
-	used      bool // needs the lock of the files
+	used      atomic.Bool
 }
 
 func (f *file) release() {
@@ -146,17 +160,22 @@ func (f *file) read(buffer []byte, offset int64) ([]byte, error) {
 	return buffer, nil
 }
 
-// readCached fails unless the kernel has all of it in memory.
+var errCold, errShort = errors.New("the kernel is reading it"), errors.New("not all of it could be read")
+
+// readCached fails unless the kernel has all of it in memory, and has the kernel begin to read it otherwise.
 func (f *file) readCached(buffer []byte, offset int64) ([]byte, error) {
 	vector, flags := unix.Iovec{Base: &buffer[0]}, uintptr(unix.RWF_NOWAIT)
 	if vector.SetLen(len(buffer)); f.inMemory {
 		flags = 0 // which does not know that one
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.fd), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, flags)
-	if errno != 0 || int(n) != len(buffer) {
-		return nil, errSlow
+	switch {
+	case errno == 0 && int(n) == len(buffer):
+		return buffer, nil
+	case errno == unix.EAGAIN, errno == 0 && n > 0:
+		return nil, errCold
 	}
-	return buffer, nil
+	return nil, errShort
 }
 
 // size measures this file, or another of the data directory.

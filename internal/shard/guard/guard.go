@@ -47,8 +47,8 @@ type Config struct {
 	DataDir string
 	// Alone means that there is no other copy to turn to, so that an Unreadable file only fails its call.
 	Alone bool
-	// AsOwner runs a function with the guarded processes' rights to files.
-	AsOwner func(func())
+	// AsOwner gives the calling goroutine the guarded processes' rights to files.
+	AsOwner func() (restore func())
 	// Pulse is alarm.Pulse, which does not count the time for which this process was paused.
 	Pulse func() <-chan struct{}
 	// Fail is called once at most, with a Damage, an Unreadable or why the Guard cannot go on. It must end the guarded processes.
@@ -62,6 +62,8 @@ type Guard struct {
 	callers  callers
 	failed   sync.Once
 	closed   chan struct{}
+	// slow has the calls that have not passed at once.
+	slow chan call
 
 	mu sync.Mutex
 	// waited has the pulses that each call has spent under judgement.
@@ -75,7 +77,7 @@ func Start(config Config) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Guard{config: config, listener: listener, closed: make(chan struct{}), waited: map[uint64]int{}}
+	g := &Guard{config: config, listener: listener, closed: make(chan struct{}), slow: make(chan call), waited: map[uint64]int{}}
 	g.callers = callers{dataDir: "/" + config.DataDir + "/", covers: config.Covers, asOwner: config.AsOwner}
 	go g.serve()
 	go g.watch()
@@ -89,39 +91,36 @@ func (g *Guard) Keepsake() *os.File { return g.listener.file }
 // Close returns once Fail is not running, and will not be called.
 func (g *Guard) Close() {
 	g.failed.Do(func() {})
-	g.listener.close()
+	g.listener.stop()
 }
 
 func (g *Guard) fail(err error) { g.failed.Do(func() { g.config.Fail(err) }) }
 
 func (g *Guard) serve() {
-	defer close(g.closed)
-	calls := make(chan call)
-	defer close(calls)
+	var workers sync.WaitGroup
 	for range maxCalls {
-		go g.work(calls)
+		workers.Go(g.work)
 	}
-	// Most calls pass here, with no other goroutine and no system call that Go's scheduler hears of.
+	// Most calls pass with no other goroutine, and no system call that Go's scheduler hears of.
 	quick := judge{Bounds: g.config.Quick, callers: &g.callers, hurries: true}
-	for c := new(call); ; {
-		if err := g.listener.receive(c); err != nil {
-			g.fail(fmt.Errorf("receiving PostgreSQL's calls: %w", err))
-			return
-		}
-		if result, err := quick.judge(c); err == nil {
-			g.listener.send(c, result)
-			continue
-		}
-		g.mu.Lock()
-		g.waited[c.id] = 0
-		g.mu.Unlock()
-		calls <- *c
-	}
+	receivers := receivers{listener: g.listener, quick: quick.judge, handOver: g.handOver}
+	g.fail(fmt.Errorf("receiving PostgreSQL's calls: %w", receivers.run()))
+	close(g.slow)
+	close(g.closed)
+	workers.Wait()
+	g.listener.close()
+}
+
+func (g *Guard) handOver(c *call) {
+	g.mu.Lock()
+	g.waited[c.id] = 0
+	g.mu.Unlock()
+	g.slow <- *c
 }
 
 // work lasts, since a new goroutine would grow its stack for each call.
-func (g *Guard) work(calls <-chan call) {
-	for c := range calls {
+func (g *Guard) work() {
+	for c := range g.slow {
 		g.answer(&c)
 		g.mu.Lock()
 		delete(g.waited, c.id)

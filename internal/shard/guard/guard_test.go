@@ -209,11 +209,11 @@ func TestFileThatTakesAnothersNameIsJudgedItself(t *testing.T) {
 
 func TestLostPageEndsARun(t *testing.T) {
 	s := newScene(t, fullFiles{})
-	s.write(table, 0, 10*runCalls, 'x')
-	s.first.succeed("scan", table, 0, 10*runCalls)
-	s.write(table, 9*runCalls, 1, 0)
-	s.first.start("scan", table, 0, 10*runCalls)
-	s.wantDamage(Damage(fmt.Sprint("page ", 9*runCalls, " of ", table)))
+	s.write(table, 0, 10*busyCalls, 'x')
+	s.first.succeed("scan", table, 0, 10*busyCalls)
+	s.write(table, 9*busyCalls, 1, 0)
+	s.first.start("scan", table, 0, 10*busyCalls)
+	s.wantDamage(Damage(fmt.Sprint("page ", 9*busyCalls, " of ", table)))
 }
 
 func TestReadWaitsWhileNoFileCanBeOpened(t *testing.T) {

@@ -41,8 +41,6 @@ type judge struct {
 	hurries bool
 }
 
-var errSlow = errors.New("it would have to wait")
-
 // judge returns the reply to a call on a sound file.
 func (j judge) judge(c *call) (reply, error) {
 	var offset, size int64
@@ -52,7 +50,7 @@ func (j judge) judge(c *call) (reply, error) {
 			return goOn, err
 		}
 	}
-	f, err := j.callers.fileOf(c, j.hurries)
+	f, err := j.callers.fileOf(c)
 	if f == nil {
 		return goOn, err
 	}
@@ -69,13 +67,13 @@ func (j judge) judge(c *call) (reply, error) {
 func (j judge) judgeRead(f *file, offset, size int64) error {
 	batch := batches.Get().(*[batchSize]byte)
 	defer batches.Put(batch)
-	read := f.read
+	read := (*file).read
 	if j.hurries {
-		read = f.readCached
+		read = (*file).readCached
 	}
 	for end := offset + size; offset < end; offset += batchSize {
 		asked := int(min(end-offset, batchSize))
-		got, err := read(batch[:asked], offset)
+		got, err := read(f, batch[:asked], offset)
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,12 @@
 package guard
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -34,8 +37,13 @@ var goOn = reply{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 // listener gets the calls that a filter has stopped.
 type listener struct {
 	file *os.File
-	raw  syscall.RawConn
-	run  run
+	fd   uintptr
+	// bell is an epoll instance in Go's poller. The listener itself is not there, since each call would then wake that too.
+	bell  *os.File
+	rings syscall.RawConn
+	// taking is set while one of several receivers takes a call.
+	taking  atomic.Bool
+	stopped atomic.Bool
 }
 
 // listen puts the calling thread under the filter.
@@ -64,17 +72,48 @@ func listen() (*listener, error) {
 	default:
 		return nil, fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
 	}
-	// Go's poller then waits for it. A node may have a single thread, which a wait in the kernel would hold up.
-	_ = unix.SetNonblock(int(fd), true)
-	l := &listener{file: os.NewFile(fd, "seccomp")}
-	l.run.prepare(fd)
-	l.raw, err = l.file.SyscallConn()
+	l := &listener{file: os.NewFile(fd, "seccomp"), fd: fd}
+	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(err, l.file.Close())
+	}
+	_ = unix.SetNonblock(bell, true)
+	l.bell = os.NewFile(uintptr(bell), "bell")
+	l.rings, err = l.bell.SyscallConn()
 	return l, err
 }
 
+// stop makes the receivers fail, and no further call is answered.
+func (l *listener) stop() {
+	l.stopped.Store(true)
+	_ = l.bell.Close()
+}
+
+// close must follow every other use.
 func (l *listener) close() {
+	l.stop()
 	_ = l.file.Close()
-	l.run.close()
+}
+
+// ring says whether calls wake Go's poller.
+func (l *listener) ring(on bool) (err error) {
+	change := unix.EPOLL_CTL_DEL
+	if on {
+		change = unix.EPOLL_CTL_ADD
+	}
+	closed := l.rings.Control(func(bell uintptr) {
+		err = unix.EpollCtl(int(bell), change, int(l.fd), &unix.EpollEvent{Events: unix.EPOLLIN})
+	})
+	return cmp.Or(closed, err)
+}
+
+// takeTurns says whether a call and a reply wake the other side on the processor of the one that then waits. It needs Linux 6.6.
+func (l *listener) takeTurns(on bool) {
+	var flags uintptr
+	if on {
+		flags = unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP
+	}
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, l.fd, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, flags)
 }
 
 // ioctl is for requests that do not block.
@@ -86,48 +125,69 @@ func ioctl[T any](fd, request uintptr, argument *T) unix.Errno {
 	}
 }
 
-// hasCall is needed because the request for a call blocks, whatever the file's mode.
-func hasCall(fd uintptr, within time.Duration) bool {
+// hasCall comes before each request for a call. That blocks whatever the file's mode, and goes on after the signals by which Go stops a thread.
+func (l *listener) hasCall(within time.Duration) bool {
 	for {
-		poll, limit := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(within))
+		poll, limit := unix.PollFd{Fd: int32(l.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(within))
 		_, _, errno := unix.RawSyscall(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&limit)))
 		// A signal shows in either way, and no event would follow for a call that is there already.
-		if errno != unix.EINTR && poll.Revents&unix.POLLERR == 0 {
+		if errno != unix.EINTR && poll.Revents&unix.POLLERR == 0 || within > 0 {
 			return poll.Revents&unix.POLLIN != 0
 		}
 	}
 }
 
-// receive waits for the next call. Only one goroutine may use it.
-func (l *listener) receive(c *call) error {
-	var errno unix.Errno
-	l.run.giveWay()
-	err := l.raw.Read(func(fd uintptr) bool {
-		for hasCall(fd, l.run.patience()) {
-			// A signal to the caller may have taken the call back.
-			*c = call{}
-			if errno = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_RECV, c); errno != unix.ENOENT {
-				l.run.note(fd)
-				return true
-			}
-		}
-		l.run.pause(fd)
-		return false
-	})
-	if err == nil && errno != 0 {
-		err = errno
+// take gets a call that hasCall has seen, unless a signal to the caller has taken that back.
+func (l *listener) take(c *call) (taken bool, _ error) {
+	*c = call{}
+	errno := ioctl(l.fd, unix.SECCOMP_IOCTL_NOTIF_RECV, c)
+	if errno != 0 && errno != unix.ENOENT {
+		return false, errno
 	}
-	return err
+	return errno == 0, nil
 }
+
+// receive waits in Go's poller for the next call. There must be no other receiver, and the bell must ring.
+func (l *listener) receive(c *call) (err error) {
+	closed := l.rings.Read(func(uintptr) (taken bool) {
+		for !taken && err == nil && l.hasCall(0) {
+			taken, err = l.take(c)
+		}
+		return taken || err != nil
+	})
+	return cmp.Or(closed, err)
+}
+
+// await waits in the kernel, unknown to Go's scheduler, and may give up early.
+func (l *listener) await(c *call, within time.Duration, isAlone bool) (taken bool, _ error) {
+	switch {
+	case l.stopped.Load():
+		return false, os.ErrClosed
+	case !l.hasCall(within):
+		return false, nil
+	case isAlone:
+		return l.take(c)
+	case l.taking.Swap(true):
+		yield() // the other may be waiting for this processor
+		return false, nil
+	}
+	defer l.taking.Store(false)
+	if !l.hasCall(0) {
+		return false, nil
+	}
+	return l.take(c)
+}
+
+func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // send fails only if nobody waits for the reply.
 func (l *listener) send(c *call, r reply) {
-	r.id = c.id
-	_ = l.raw.Control(func(fd uintptr) { _ = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_SEND, &r) })
+	if r.id = c.id; !l.stopped.Load() {
+		_ = ioctl(l.fd, unix.SECCOMP_IOCTL_NOTIF_SEND, &r)
+	}
 }
 
 // waits reports whether the caller has been in this very call ever since it was received.
-func (l *listener) waits(c *call) (waits bool) {
-	_ = l.raw.Control(func(fd uintptr) { waits = ioctl(fd, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &c.id) == 0 })
-	return waits
+func (l *listener) waits(c *call) bool {
+	return !l.stopped.Load() && ioctl(l.fd, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &c.id) == 0
 }

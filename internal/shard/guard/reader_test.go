@@ -21,6 +21,7 @@ import (
 const readerVariable = "SLUICE_TEST_READER"
 
 func init() {
+	maxFiles = min(maxFiles, 1024) // which a test exceeds
 	if os.Getenv(readerVariable) == "" {
 		return
 	}
@@ -118,9 +119,14 @@ type reader struct {
 	results chan string
 }
 
+func newDataDir(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "data")
+	check(os.MkdirAll(filepath.Join(dir, "base/1"), 0o700))
+	return dir
+}
+
 func newScene(t *testing.T, bounds Bounds) *scene {
-	s := &scene{t: t, dir: filepath.Join(t.TempDir(), "data"), failures: make(chan error, 1), pulses: make(chan struct{})}
-	check(os.MkdirAll(filepath.Join(s.dir, "base/1"), 0o700))
+	s := &scene{t: t, dir: newDataDir(t), failures: make(chan error, 1), pulses: make(chan struct{})}
 	s.write(table, 0, tablePages, 'x')
 	started := make(chan error)
 	go func() {
@@ -128,7 +134,7 @@ func newScene(t *testing.T, bounds Bounds) *scene {
 		var err error
 		s.Guard, err = Start(Config{
 			Bounds: bounds, Quick: fullFiles{}, DataDir: "data", Covers: func(file string) bool { return strings.HasPrefix(file, "base/") },
-			AsOwner: func(look func()) { look() }, Pulse: func() <-chan struct{} { return s.pulses }, Fail: func(err error) { s.failures <- err },
+			AsOwner: func() func() { return func() {} }, Pulse: func() <-chan struct{} { return s.pulses }, Fail: func(err error) { s.failures <- err },
 		})
 		if err == nil {
 			t.Cleanup(s.Close)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
@@ -245,5 +247,34 @@ func TestTransactionsInFlightRaiseNoAlarm(t *testing.T) {
 	done()
 	if writers.Wait(); a.Damage() != nil {
 		t.Error(a.Damage())
+	}
+}
+
+// PostgreSQL empties the files of a transaction that it rolls back, and does not wait for that record to be flushed.
+func TestRollbackThatACrashTakesBackRaisesNoAlarm(t *testing.T) {
+	for name, replicated := range map[string]bool{"in a shard of three": true, "in a shard of one": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := smallOptions(t)
+			o.Replicated = replicated
+			a := primaryWith(t, o)
+			writer, session := must(strconv.Atoi(a.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'"))), a.session()
+			file := dataDir + "/" + must(query(a.ctx, session, "BEGIN; CREATE TABLE t AS SELECT generate_series(1, 3000) v; SELECT pg_relation_filepath('t')"))[0]
+			a.checkpoint()
+			check(a.search.tracker.Save())
+			must(query(a.ctx, session, "DELETE FROM t WHERE v = 1"))
+			a.sql(flushLog)
+			check(syscall.Kill(writer, syscall.SIGSTOP))
+			must(query(a.ctx, session, "ROLLBACK"))
+			if must(a.root.Stat(file)).Size() != 0 {
+				t.Fatal("the file is not empty, so this test no longer tests anything")
+			}
+			a = a.restartNode()
+			if _, err := a.Fence(a.ctx); err != nil {
+				t.Fatal(err)
+			}
+			a.promote(3)
+			check(errors.Join(a.Vouch(a.ctx), a.Damage()))
+		})
 	}
 }

@@ -50,7 +50,8 @@ func asOwnerOf(proc string, look func()) {
 	if syscall.Stat(proc, &owner) != nil {
 		return
 	}
-	asUser(owner.Uid, owner.Gid, look)
+	defer asUser(owner.Uid, owner.Gid)()
+	look()
 }
 
 // seesAll says that this process may look at any other.
@@ -61,20 +62,20 @@ var seesAll = func() bool {
 }()
 
 // asOwner is asOwnerOf for this server's processes. Changing users would be a fifth of the page guard's work.
-func (s *storage) asOwner(look func()) {
+func (s *storage) asOwner() (restore func()) {
 	if s.owner == nil || seesAll {
-		look()
-	} else {
-		asUser(s.owner.Uid, s.owner.Gid, look)
+		return func() {}
 	}
+	return asUser(s.owner.Uid, s.owner.Gid)
 }
 
-func asUser(uid, gid uint32, look func()) {
+func asUser(uid, gid uint32) (restore func()) {
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	group, _ := unix.SetfsgidRetGid(int(gid))
 	user, _ := unix.SetfsuidRetUid(int(uid))
-	look()
-	_ = unix.Setfsuid(user)
-	_ = unix.Setfsgid(group)
+	return func() {
+		_ = unix.Setfsuid(user)
+		_ = unix.Setfsgid(group)
+		runtime.UnlockOSThread()
+	}
 }

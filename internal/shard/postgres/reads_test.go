@@ -130,6 +130,22 @@ func TestPrimaryKnowsAWriteAsSoonAsItIsFlushed(t *testing.T) {
 	}
 }
 
+// The insert reads no page and asks for no length, so the guard learns nothing from it.
+func TestQuickCheckKnowsAWriteAsSoonAsItIsFlushed(t *testing.T) {
+	a := primaryWith(t, options(t))
+	file, session := a.sql("CREATE TABLE t AS SELECT 1; SELECT pg_relation_filepath('t')"), a.session()
+	quick := a.search.tracker.Quick()
+	for range 10 {
+		must(query(a.ctx, session, "CHECKPOINT"))
+		page := must(a.root.ReadFile(dataDir + "/" + file))
+		check(poll(a.ctx, func() (bool, error) { return quick.JudgeRead(file, 0, pageSize, page) == nil, nil }))
+		must(query(a.ctx, session, "INSERT INTO t VALUES (2);"+flushLog))
+		if quick.JudgeRead(file, 0, pageSize, page) == nil {
+			t.Fatal("an outdated page passed")
+		}
+	}
+}
+
 // Its pages were logged before they were written, and nobody has measured it since the commit.
 func TestNewIndexMustKeepItsLength(t *testing.T) {
 	a := primaryWith(t, smallOptions(t))

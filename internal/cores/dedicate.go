@@ -1,0 +1,54 @@
+package cores
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// dedicated has, by thread, the processor time that it had used at the last sample. It needs mu.
+var dedicated = map[int]time.Duration{}
+
+// Dedicate gives the calling goroutine a thread beside those that the load asks for, until it calls done. So it may
+// wait in the kernel without telling Go's scheduler, in calls that a signal ends, and holds up no other goroutine.
+// It is for serving other processes on their processors, so the thread keeps to no nest, and its time counts as a guest's.
+func Dedicate() (done func()) {
+	runtime.LockOSThread()
+	id := unix.Gettid()
+	mu.Lock()
+	defer mu.Unlock()
+	others := runtime.GOMAXPROCS(0) - len(dedicated)
+	dedicated[id] = threadTime(id)
+	setThreads(others)
+	_ = unix.SchedSetaffinity(id, All)
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		others := runtime.GOMAXPROCS(0) - len(dedicated)
+		delete(dedicated, id)
+		setThreads(others)
+		if set := place.Load(); set != nil {
+			_ = unix.SchedSetaffinity(id, set)
+		}
+		runtime.UnlockOSThread()
+	}
+}
+
+// setThreads takes the number of those that are not dedicated. It and dedicatedTime need mu.
+func setThreads(count int) { runtime.GOMAXPROCS(count + len(dedicated)) }
+
+// dedicatedTime returns how long those threads have run since it was last called.
+func dedicatedTime() (total time.Duration) {
+	for id, before := range dedicated {
+		dedicated[id] = threadTime(id)
+		total += dedicated[id] - before
+	}
+	return total
+}
+
+// threadTime reads the clock that pthread_getcpuclockid gives.
+func threadTime(id int) time.Duration {
+	ran, _ := cpuTime(^int32(id)<<3 | 6)
+	return ran
+}

@@ -1,0 +1,153 @@
+package guard
+
+import (
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestThreadsFollowTheCalls(t *testing.T) {
+	var d demand
+	d.begin()
+	for _, step := range []struct {
+		name                                string
+		callers, each, windows, wantThreads int
+	}{
+		{"a scan", 1, 3000, 5, 1},
+		{"many callers with few calls", 40, 4, 5, 1},
+		{"a parallel scan", 3, 1000, 1, 3},
+		{"more callers than processors", 30, 1000, 1, 6},
+		{"a short lull", 0, 0, calmWindows - 1, 6},
+		{"a scan again", 1, 3000, 1, 1},
+		{"a trickle", 1, calmCalls - 1, calmWindows, 0},
+	} {
+		for range step.windows {
+			for i := range step.callers * step.each {
+				d.note(uint32(i % step.callers))
+			}
+			d.fit(window, 6)
+		}
+		if d.threads != step.wantThreads {
+			t.Errorf("%s: %d threads, want %d", step.name, d.threads, step.wantThreads)
+		}
+	}
+}
+
+// crew is some threads that receive, without a Guard, and the readers that they serve.
+type crew struct {
+	receivers
+	t       *testing.T
+	readers []*reader
+	ended   chan struct{}
+}
+
+const crewPages = 500
+
+func startCrew(t *testing.T, threads, readers int, quick func(*call) (reply, error), handOver func(*call)) *crew {
+	s, started := &scene{t: t, dir: newDataDir(t)}, make(chan struct{})
+	c := &crew{receivers: receivers{quick: quick, handOver: handOver}, t: t, ended: make(chan struct{}, threads)}
+	s.write(table, 0, crewPages, 'x')
+	go func() {
+		defer close(started)
+		runtime.LockOSThread()
+		c.listener = must(listen())
+		s.Guard = &Guard{listener: c.listener}
+		for range readers {
+			c.readers = append(c.readers, s.startReader())
+		}
+	}()
+	<-started
+	c.listener.takeTurns(true)
+	c.count.Store(int32(threads) + 1) // which counts a first one
+	c.wanted.Store(int32(threads) + 1)
+	for range threads {
+		go func() { c.help(); c.ended <- struct{}{} }()
+	}
+	return c
+}
+
+func (c *crew) end() {
+	c.wanted.Store(0)
+	for range cap(c.ended) {
+		select {
+		case <-c.ended:
+		case <-time.After(10 * time.Second):
+			c.t.Fatal("a thread does not end")
+		}
+	}
+	c.listener.close()
+}
+
+func isPageRead(c *call) bool { return c.number == unix.SYS_PREAD64 && c.args[2] == pageSize }
+
+// Go stops every thread for a collection, so none may wait where no signal reaches it.
+func TestSeveralThreadsAnswerEachCallAndLetGoStopThem(t *testing.T) {
+	const rounds = 5
+	var scanned atomic.Int64
+	usual := runtime.GOMAXPROCS(0)
+	c := startCrew(t, 3, 4, func(c *call) (reply, error) {
+		if isPageRead(c) {
+			scanned.Add(1)
+		}
+		return goOn, nil
+	}, nil)
+	for range rounds {
+		for _, r := range c.readers {
+			r.start("scan", table, 0, crewPages)
+		}
+		for _, r := range c.readers {
+			runtime.GC()
+			r.want(nil)
+		}
+		runtime.GC()
+	}
+	c.end()
+	if want := int64(rounds * len(c.readers) * crewPages); scanned.Load() < want || runtime.GOMAXPROCS(0) > usual {
+		t.Errorf("%d of %d reads were seen, and Go has %d threads for %d", scanned.Load(), want, runtime.GOMAXPROCS(0), usual)
+	}
+}
+
+func TestReadThatWaitsForTheDiskHoldsUpNoOtherAndIsHandedOverInTheEnd(t *testing.T) {
+	handed := make(chan call, 8)
+	c := startCrew(t, 1, 2, func(c *call) (reply, error) {
+		if isPageRead(c) && c.args[3] == crewPages*pageSize {
+			return goOn, errCold
+		}
+		return goOn, nil
+	}, func(c *call) { handed <- *c })
+	defer c.end()
+	c.readers[0].start("read", table, crewPages, 1)
+	c.readers[1].succeed("scan", table, 0, crewPages)
+	select {
+	case <-handed:
+	case <-time.After(10 * time.Second):
+		t.Fatal("the call is kept for good")
+	}
+	c.readers[0].wantNoResult()
+}
+
+// Each timer here is late by more than the disk takes.
+func TestRetriesFollowTheDisk(t *testing.T) {
+	const late = 100 * time.Microsecond
+	var cold coldCalls
+	now := time.Now()
+	for _, disk := range []time.Duration{80 * time.Microsecond, 2 * time.Millisecond, 80 * time.Microsecond} {
+		var tries int
+		var took time.Duration
+		for range 200 {
+			began := now
+			cold.add(new(call), now)
+			for tries = 0; len(cold.calls) > 0; tries++ {
+				now = now.Add(cold.patience(now, window) + late)
+				cold.retry(now, func(*call, bool) bool { return now.Sub(began) >= disk })
+			}
+			took = now.Sub(began)
+		}
+		if tries > 3 || took > disk*5/4+2*late {
+			t.Errorf("a read of %v took %v, and %d tries", disk, took, tries)
+		}
+	}
+}
