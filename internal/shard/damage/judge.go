@@ -60,7 +60,9 @@ func pagesOf(offset int64, asked int, got []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-func isEmptyPage(file bounds.File, content bounds.Page) bool { return file.HasLength() && content.IsZeros() }
+func isEmptyPage(file bounds.File, content bounds.Page) bool {
+	return file.HasLength() && content.IsZeros()
+}
 
 func (t *Tracker) testRead(file bounds.File, page int, content []byte) test {
 	return func() (*bounds.Loss, error) { return t.set.JudgeRead(file, page, content, t.control.Redo), nil }
