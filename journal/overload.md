@@ -29,7 +29,7 @@ Those who want the saturated row still wait, for 20 s in these runs. Only fewer 
 
 ## Closed and open loops
 
-*[Refusals](refusals.md) has a simpler design, which is kept as a patch.*
+*[Refusals](refusals.md) has the simpler design that replaced these rules.*
 
 **Judging by turnarounds is not in the product**. With it, and the patience of 5 s and the grace after a failover that came with it, `TestAClosedLoopTooLargeToWaitIsRefusedSlowly` failed 152 of 720 runs on a crowded machine, at its 2,000 sessions: the gate refused up to five times too often, and those that it admitted waited for seconds. Without them it passed 960 of 960, at its earlier 1,000 sessions. The cause is not known. The figures below stand, and the code is [variants/turnarounds.patch](variants/turnarounds.patch), which applies to the commit that adds it.
 

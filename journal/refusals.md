@@ -1,7 +1,5 @@
 # Refusals: one patience for each cause, and a bound on reads
 
-*What this entry built is kept as [a patch](variants/rewritten-admission.patch), and is not in the product.*
-
 [The rules before these](overload.md#closed-and-open-loops) had four faults. A closed loop of over 2,048 sessions was refused. So was a failover's backlog, once its five seconds were over. With 10,000 sessions a third to two thirds of the goodput was lost, in either loop. And the last fix had been taken back, since its model test failed one run in five.
 
 Local runs have 2 shards of 3 and one gateway on three cores, the client on a fourth, and the data in memory. Other work shared those cores: 300 sessions made from 5,400 to 10,900 statements a second. Each figure is one run of `pellbrook --exports 0`.
@@ -42,7 +40,7 @@ A closed loop's start is an open loop at its client's top speed, so no threshold
 | Times of arrival from the kernel | They remove the gateway's lateness and leave the client's. |
 | Refuse any crowd over 2,048, as before | It refuses a closed loop for ever, to catch what the sign mostly catches. A wait of 10 s is the limit instead. |
 
-The third row stays a miss. `--assume-open-loop` is back for it.
+The third row stays a miss. A flag that assumed an open loop was tried for it, and left out: it refuses every closed one, and on one machine such a load keeps its goodput by waiting.
 
 ## One account of arrears
 
@@ -62,7 +60,7 @@ Half of what a refusing gateway allocated was batches that never went back to th
 
 ## On a quiet machine
 
-[Transactions](../docs/transactions.md#figures) has the method and the figures. Nothing was abandoned wherever refusals began. Against the aim of 90% and 250 ms, 1,667 sessions hold after a rise in load, and 10,000 do not.
+Four shards of three and one gateway shared 6 cores, in runs of 6 or 7 s. From 60% of capacity to 300%, 1,667 sessions were served 103% of it with a p99 of 243 ms, and 10,000 were served 80% with 290 ms. Closed loops of those sizes made 86 and 53%. Nothing was abandoned wherever refusals began. Against the aim of 90% and 250 ms, 1,667 sessions hold after a rise in load, and 10,000 do not.
 
 | Cold start | Intervals with the sign | Gateway, µs a statement |
 | --- | --- | --- |
@@ -80,3 +78,47 @@ On the local cluster, a kill at about 60% left 1,330 sessions waiting and refuse
 ## What else 10,000 sessions cost
 
 While they wait they hold 166 MB of stacks and about 190 of heap. That left 20 MB for garbage under the gateway's aim, so it collected six times in 16 s, each time through all the stacks. The aim now grows with the waiters past 5,000. In one local pair that made it one collection, and 139 µs of the gateway for a statement in place of 218. While a gateway refuses, few wait, so that case gains nothing from it.
+
+## A verdict that outlived its application
+
+A closed loop of 4,000 sessions was refused 16,000 times a second, and kept 42% of its goodput. I suspected the sign of a growing crowd, but a trace showed it in one interval at most. The loop had begun within five seconds of an open one. The gate remembered that verdict for five seconds without a crowd, and for ever with one.
+
+The gate's verdict now lasts 0.2 s, unless sessions renew it. What lasts is in the sessions: those that wait while the sign shows are marked as having paused. The same sequence then had no refusal.
+
+## A crowd at a few bad shards
+
+At full size, 150,000 statements a second from a cold start passed for a closed loop. Three quarters of the sessions then waited at five or six shards on two slow machines, a quarter of the cores idled, and 58,400 were served. With the verdict forced open it was 103,300. Both are single runs of the earlier gate.
+
+So waiting keeps the goodput only while all shards are full. Where some have room, the slowest sets everybody's rate, in either kind of loop.
+
+| Option | Verdict |
+| --- | --- |
+| Limit the share of the sessions that may wait for one shard | Every closed loop gathers at its narrowest window, so each would be refused. |
+| Refuse at a congested shard that serves no more than the others | The same: a closed loop keeps all rates in proportion, and cannot show whether that shard is 5% weaker or tenfold. |
+| Refuse only at a [straggler](bulkhead.md) | The window keeps a weak machine's delay under that threshold. |
+| **Refuse at a straggler, or at a saturated shard if there are several machines, if it is no hot spot and its waiters also use other shards** | Chosen. |
+
+In the model, 1,000 sessions share a sound shard and one with a tenth of its speed. The sound one served 406 a second before, and over 2,000 after. **The price** is that a closed loop with over 400 waiting at one gateway can be refused on unequal machines. This has not run at full size.
+
+## Refusals that feed themselves
+
+With 10,000 sessions at about six times capacity, on three crowded cores, one run served a fifth of it. Refusals were at their ration, and the gateway had half of the cores. Admitted work queued behind them, which narrowed the windows to their least.
+
+| Ration under strain | 3 times capacity, 10,000 sessions: served | Admitted p99, ms |
+| --- | --- | --- |
+| 12 | 102%, and 64 to 94% in another series | 223, 227 |
+| 3 | 83% | 1,393 |
+
+Three is too few to clear the arrears from the start. It is now six, which halves the worst case and was not measured by itself.
+
+A refusal costs the gateway about 80 µs here. A third of it is one read and one write, and no other part is over an eighth. Refusing before a batch is bound and routed would save about a quarter, and was not built.
+
+## Beside the earlier gate
+
+Two shards of three and one gateway on three crowded cores, at `--scale 0.003`, in runs of 7 s. Each figure is one run, as a share of what 200 sessions made on the same cluster.
+
+| Load | 961b8715 | This gate |
+| --- | --- | --- |
+| 2.7 times, from a cold start, 3,000 sessions | 37%, with refusals | 100%, with none |
+| From 60% to 3 times, 1,250 sessions | 70%; admitted p99 217 ms | 106%; 193 ms |
+| Closed loop of 4,000, just after that | 13%, with refusals | 95% or more, with none |

@@ -1,6 +1,6 @@
 # Figures with the variants
 
-These are of a build that had an early online placement, and [three patches](variants/README.md) which are not in the product: `faster-nodes`, `rewritten-admission` and `bulk-and-far-calls`. [Benchmarks](../docs/benchmarks.md) and [scale](../docs/scale.md) have the product's.
+These are of a build that had an early online placement, and [three patches](variants/README.md) which are not in the product: `faster-nodes`, `rewritten-admission` (which [now is](refusals.md)) and `bulk-and-far-calls`. [Benchmarks](../docs/benchmarks.md) and [scale](../docs/scale.md) have the product's.
 
 ## Benchmarks
 

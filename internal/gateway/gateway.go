@@ -136,7 +136,6 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = clock.Run(links) })
 	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
-	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size())) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	level, err := enter(ctx, nodes, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version})
 	if err != nil {
@@ -147,6 +146,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cluster.WatchService(links) })
 
 	admission := admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)
+	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size()), admission) })
 	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
 	background.Go(func() { admission.WatchForPauses(links) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})

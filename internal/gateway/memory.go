@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/cores"
+	"github.com/sluicedb/sluice/internal/gateway/admit"
 )
 
 const (
 	// baseMemory is what a gateway aims to stay under, apart from its buffers.
 	baseMemory = 352 << 20
+	// It grows by waiterMemory for each transaction past fewWaiters that waits to start. They would
+	// leave so little room that collecting took most of the gateway. See journal/refusals.md.
+	fewWaiters, waiterMemory = 5000, 40 << 10
 	// garbagePercent is GOGC. Every transaction feels a collection, so under load they
 	// come as seldom as the aim allows. See journal/keyed-path.md.
 	garbagePercent = 800
@@ -26,9 +30,9 @@ const (
 	worthFreeing = 64 << 20
 )
 
-// limitMemory has the collector rest until memory nears aim, and work harder
+// limitMemory has the collector rest until memory nears an aim, and work harder
 // from there. The limit gives way to what is live, since a fixed one would then have it run all the time.
-func limitMemory(ctx context.Context, aim uint64) {
+func limitMemory(ctx context.Context, base uint64, gate *admit.Gate) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -50,6 +54,7 @@ func limitMemory(ctx context.Context, aim uint64) {
 		for _, need := range needs {
 			needed += need.Value.Uint64()
 		}
+		aim := base + waiterMemory*uint64(max(gate.State().Waiting-fewWaiters, 0))
 		// The share for garbage grows with the excess, so a gateway far past its aim collects as often as any other program.
 		debug.SetMemoryLimit(int64(max(aim, needed+needed/8, 2*needed-min(2*needed, aim*5/4))))
 		if lull.begins() {

@@ -65,5 +65,4 @@ Runs are short and follow a restart, so caches are cold and figures are higher t
 These features and gains in speed were built, and then set aside untested by others so that fixes could go first. [Their figures](../variant-figures.md) are of all three together, and of [online placement](../twins.md).
 
 - [faster-nodes](faster-nodes.patch), for 308dbe81
-- [rewritten-admission](rewritten-admission.patch), for b4357584
 - [bulk-and-far-calls](bulk-and-far-calls.patch), for fc77bbc5

@@ -3,18 +3,13 @@ package admit
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/sluicedb/sluice/internal/gateway/boundary"
 )
 
 // fleet is one of 100 gateways before 280 shards. The others do as it does, so each of its requests takes a shard as long as 100.
 type fleet struct {
-	gate *Gate
-	mu   sync.Mutex
+	*world
 	// freeAt is when each shard will have worked off its queue.
 	freeAt  [280]time.Time
 	took    []time.Duration
@@ -29,20 +24,14 @@ const (
 
 func (f *fleet) transact(place *Place, shard int, due, from time.Time) {
 	defer place.Leave()
-	refused := false
-	if verdict := f.gate.Enter(place, shard, New); verdict != nil {
-		refused = <-verdict != nil
-	}
+	_, err := f.enter(place, shard, New)
+	refused := err != nil
 	if !refused {
-		f.mu.Lock()
 		queued := max(time.Until(f.freeAt[shard]), 0)
 		f.freeAt[shard] = time.Now().Add(queued + fleetGateways*fleetService)
-		f.mu.Unlock()
-		time.Sleep(queued + 5*time.Millisecond)
+		f.sleep(queued + 5*time.Millisecond)
 		f.gate.Report(shard, Sample{Queued: queued, Trip: queued + 5*time.Millisecond})
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	switch {
 	case due.Before(from):
 	case refused:
@@ -54,35 +43,35 @@ func (f *fleet) transact(place *Place, shard int, due, from time.Time) {
 
 // offerToFleet follows two seconds at half of the capacity with eight of load, of which the last four count.
 func offerToFleet(t *testing.T, load float64) (used float64, p99 time.Duration, refused int) {
-	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer budget.Close()
-	synctest.Test(t, func(*testing.T) {
-		f, began := &fleet{gate: NewGate(budget, 280, 0)}, time.Now()
+	simulate(t, 280, func(_ *testing.T, w *world) {
+		f, began := &fleet{world: w}, time.Now()
 		f.gate.ShareWith(func() int { return fleetGateways })
-		arrivals := make(chan time.Time, 1<<20)
-		var sessions sync.WaitGroup
+		var arrivals []time.Time
+		work := f.semaphore(0)
+		sessions := f.group()
 		for i := range 2000 {
 			sessions.Go(func() {
 				var place Place
 				random := rand.New(rand.NewPCG(1, uint64(i)))
-				for due := range arrivals {
+				for work.acquire(); len(arrivals) > 0; work.acquire() {
+					due := arrivals[0]
+					arrivals = arrivals[1:]
 					f.transact(&place, random.IntN(280), due, began.Add(6*time.Second))
 				}
 			})
 		}
-		for rate := 0.5; time.Since(began) < 10*time.Second; time.Sleep(time.Duration(float64(time.Second) / fleetCapacity / rate)) {
-			if arrivals <- time.Now(); time.Since(began) > 2*time.Second {
+		for rate := 0.5; time.Since(began) < 10*time.Second; f.sleep(time.Duration(float64(time.Second) / fleetCapacity / rate)) {
+			arrivals = append(arrivals, time.Now())
+			if work.release(); time.Since(began) > 2*time.Second {
 				rate = load
 			}
 		}
-		close(arrivals)
+		for range sessions.started {
+			work.release()
+		}
 		sessions.Wait()
 		slices.Sort(f.took)
 		used, p99, refused = float64(len(f.took))/fleetCapacity/4, f.took[len(f.took)*99/100], f.refused
-		time.Sleep(time.Minute)
 	})
 	t.Logf("%.2f of the capacity was used, with a p99 of %v and %d refused", used, p99, refused)
 	return used, p99, refused

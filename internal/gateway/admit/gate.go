@@ -2,9 +2,9 @@
 //
 // Shards report how long work has queued for their backends, and whether their processors are
 // saturated, in which case the round trips to them show the queue. So does the time that requests spend on the way. A Gate has one window for each shard, which narrows while that shard is congested.
-// Attempts that do not fit wait here, where they hold nothing. Only when a crowd has a long wait ahead, and
-// does not shrink, are the overdue refused: soon in an open loop, and late in a closed one. Refusing on arrival would be quicker,
-// but clients then return so fast that refusals take all the CPU.
+// Attempts that do not fit wait here, where they hold nothing. Arrivals are refused only when a crowd has a
+// long wait ahead and does not shrink, its clients are an open loop (loop.go) or have gathered at a few bad shards
+// (balance.go), and no stall explains it (arrears.go).
 //
 // Slow statements and waits for locks never narrow a window by themselves, since turning others
 // away would not shorten them. Nor does a congested shard hold up an attempt that starts elsewhere.
@@ -54,7 +54,7 @@ const (
 	// Retry waits ahead of the new, and is never refused. If all retries came back at once after a
 	// failover, they would take all backends and then wait for each other's.
 	Retry
-	// Holding does not wait, since it holds a row that others wait for.
+	// Holding does not wait, since it holds a row that others wait for, or has a queue of its own.
 	Holding
 )
 
@@ -64,11 +64,15 @@ type Gate struct {
 	maxDelay time.Duration
 	bounds   bounds
 	gateways func() int
+	// after is time.AfterFunc, but for tests.
+	after func(time.Duration, func())
 	// lines is by shard. It only grows, under mu.
 	lines atomic.Pointer[[]*line]
 	// ticking says that the end of the interval is scheduled.
 	ticking atomic.Bool
 	mood    atomic.Pointer[mood]
+	// allowance is how many more may be refused in this interval.
+	allowance atomic.Int64
 
 	mu       sync.Mutex
 	ticked   time.Time
@@ -77,6 +81,8 @@ type Gate struct {
 	dazed int
 	// mean is how many sessions each line that is short of processors had in the last interval.
 	mean float64
+	// loads is tick's own.
+	loads []load
 }
 
 // NewGate returns the Gate for a cluster of that many shards. It also holds new transactions
@@ -96,7 +102,8 @@ func (g *Gate) NewBulk() *Gate {
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, gateways: func() int { return 1 }}
-	g.shedding.delay = float64(maxDelay) / float64(interval)
+	g.after = func(d time.Duration, f func()) { time.AfterFunc(d, f) }
+	g.shedding = shedding{delay: float64(maxDelay) / float64(interval), calm: true}
 	g.mood.Store(new(g.shedding.mood()))
 	g.lines.Store(new([]*line))
 	g.line(shards - 1)
@@ -112,7 +119,7 @@ func (g *Gate) line(shard int) *line {
 	defer g.mu.Unlock()
 	lines := slices.Clip(*g.lines.Load())
 	for len(lines) <= shard {
-		lines = append(lines, &line{shard: len(lines), window: newWindow(g.bounds)})
+		lines = append(lines, &line{shard: len(lines), window: newWindow(g.bounds), allowance: &g.allowance})
 	}
 	g.lines.Store(&lines)
 	return lines[shard]
@@ -130,6 +137,8 @@ type Sample struct {
 	Wire time.Duration
 	// Strain is that on the shard, or on the way there.
 	Strain strain.Level
+	// Ailing says that the shard is far slower than the rest, or short of processors that others do not share.
+	Ailing bool
 }
 
 // Report takes no lock. A lost race between two reports does no harm.
@@ -148,6 +157,9 @@ func (g *Gate) Report(shard int, s Sample) {
 	}
 	if level := uint32(s.Strain); level != l.strain.Load() {
 		l.strain.Store(level)
+	}
+	if s.Ailing && !l.ails.Load() {
+		l.ails.Store(true)
 	}
 }
 
@@ -221,7 +233,7 @@ func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
 
 func (g *Gate) keepTicking() {
 	if !g.ticking.Load() && g.ticking.CompareAndSwap(false, true) {
-		time.AfterFunc(interval, g.tick)
+		g.after(interval, g.tick)
 	}
 }
 
@@ -232,14 +244,17 @@ func (g *Gate) tick() {
 	g.ticking.Store(false) // first, so that an attempt that enters meanwhile is not left without a tick
 	// A gateway that is short of processors comes late.
 	now := time.Now()
-	span := min(max(float64(now.Sub(g.ticked))/float64(interval), 1), lifetime)
+	span := max(float64(now.Sub(g.ticked))/float64(interval), 1)
 	g.ticked = now
+	g.allowance.Store(g.shedding.allowance(strain.Now())) // first, so that the overdue go before new arrivals
 	var all demand
 	var busy bool
 	var saturated, sessions int
+	g.loads = g.loads[:0]
 	for _, l := range *g.lines.Load() {
-		st := l.tick(g, span)
+		st := l.tick(g, min(span, lifetime))
 		all.add(st.demand)
+		g.loads = append(g.loads, st.load)
 		busy = busy || st.busy
 		if st.saturated {
 			saturated++
@@ -248,7 +263,8 @@ func (g *Gate) tick() {
 	}
 	g.mean = float64(sessions) / float64(max(saturated, 1))
 	g.dazed = max(g.dazed-1, 0)
-	g.shedding.advance(all)
+	g.shedding.balance.observe(all, g.loads)
+	g.shedding.advance(all, min(span, warmUp))
 	if m := g.shedding.mood(); m != *g.mood.Load() {
 		g.mood.Store(&m)
 	}

@@ -2,21 +2,17 @@ package admit
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/strain"
 )
 
-// shard is a model: a few workers behind a first-in, first-out queue. It runs on synctest's clock.
+// shard is a model: a few workers behind a first-in, first-out queue.
 type shard struct {
-	gate    *Gate
+	*world
 	number  int
-	workers chan struct{}
+	workers *semaphore
 	service time.Duration
 	// silent leaves the queue unreported, as one for a lock is.
 	silent bool
@@ -27,47 +23,39 @@ type shard struct {
 	distance time.Duration
 	claim    Claim
 
-	mu      sync.Mutex
 	took    []time.Duration
 	refused int
 }
 
 func (s *shard) transact() { _ = s.transactAt(new(Place)) }
 
-func (s *shard) transactAt(place *Place) error { return s.transactWithLag(place, 0) }
+// refusalTrip is how long a client takes to hear of a refusal.
+const refusalTrip = time.Millisecond
 
-// transactWithLag takes that long to get from the gate to the shard.
-func (s *shard) transactWithLag(place *Place, lag time.Duration) error {
+func (s *shard) transactAt(place *Place) error {
 	defer place.Leave()
 	began := time.Now()
-	var err error
-	if verdict := s.gate.Enter(place, s.number, s.claim); verdict != nil {
-		err = <-verdict
-	}
+	_, err := s.enter(place, s.number, s.claim)
 	if err == nil {
-		time.Sleep(lag)
 		queued := time.Now()
-		s.workers <- struct{}{}
+		s.workers.acquire()
 		delay := time.Since(queued)
-		time.Sleep(s.service)
-		<-s.workers
+		s.sleep(s.service)
+		s.workers.release()
 		switch {
 		case s.link:
-			s.mu.Lock()
 			distance := s.distance + time.Millisecond
-			s.mu.Unlock()
-			time.Sleep(distance)
+			s.sleep(distance)
 			s.gate.Report(s.number, Sample{Trip: distance + delay + s.service, Wire: distance + delay})
 		case s.processors && delay > 0:
-			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated})
+			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated, Ailing: true})
 		case !s.silent:
 			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Queued: delay, Trip: delay + s.service})
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if err != nil {
 		s.refused++
+		s.sleep(refusalTrip)
 	} else {
 		s.took = append(s.took, time.Since(began))
 	}
@@ -77,34 +65,24 @@ func (s *shard) transactWithLag(place *Place, lag time.Duration) error {
 // offer sends load times the shard's capacity for a while, and returns the share of capacity used and the p99.
 func (s *shard) offer(load float64, lasting time.Duration) (used float64, p99 time.Duration) {
 	s.took, s.refused = nil, 0
-	gap := time.Duration(float64(s.service) / float64(cap(s.workers)) / load)
+	gap := time.Duration(float64(s.service) / float64(s.workers.size) / load)
 	began := time.Now()
-	var all sync.WaitGroup
+	all := s.group()
 	for time.Since(began) < lasting {
 		all.Go(s.transact)
-		time.Sleep(gap)
+		s.sleep(gap)
 	}
 	all.Wait()
 	slices.Sort(s.took)
-	return float64(len(s.took)) * float64(s.service) / float64(cap(s.workers)) / float64(time.Since(began)), s.took[len(s.took)*99/100]
+	return float64(len(s.took)) * float64(s.service) / float64(s.workers.size) / float64(time.Since(began)), s.took[len(s.took)*99/100]
 }
 
 func withShards(t *testing.T, test func(t *testing.T, first, second *shard)) {
-	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer budget.Close()
-	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(budget, 2, 0)
+	simulate(t, 2, func(t *testing.T, w *world) {
 		model := func(n int) *shard {
-			return &shard{gate: gate, number: n, workers: make(chan struct{}, 16), service: 4 * time.Millisecond}
+			return &shard{world: w, number: n, workers: w.semaphore(16), service: 4 * time.Millisecond}
 		}
 		test(t, model(0), model(1))
-		time.Sleep(time.Minute)
-		if state := gate.State(); state.Flying != 0 || state.Waiting != 0 || gate.ticking.Load() {
-			t.Errorf("at rest: %+v, ticking %v", state, gate.ticking.Load())
-		}
 	})
 }
 
@@ -119,7 +97,7 @@ func overload(t *testing.T, processors bool) {
 		if s.offer(0.9, time.Second); s.refused > 0 {
 			t.Errorf("%d refused below capacity", s.refused)
 		}
-		var beside sync.WaitGroup
+		beside := s.group()
 		beside.Go(func() {
 			if _, p99 := other.offer(0.5, 3*time.Second); other.refused > 0 || p99 > 50*time.Millisecond {
 				t.Errorf("the other shard had %d refused, and a p99 of %v", other.refused, p99)
@@ -147,7 +125,7 @@ func TestWaitsForLocksRefuseNothing(t *testing.T) {
 func TestClosedLoopIsNeverRefused(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.service = 50 * time.Millisecond
-		var clients sync.WaitGroup
+		clients := s.group()
 		for range crowd {
 			clients.Go(func() {
 				for range 10 {
@@ -164,7 +142,7 @@ func TestClosedLoopIsNeverRefused(t *testing.T) {
 // A thousand sessions wait a quarter of a second each, and none much longer than the rest.
 func TestClosedLoopIsFair(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		var clients sync.WaitGroup
+		clients := s.group()
 		for range 1000 {
 			clients.Go(func() {
 				var place Place
@@ -187,7 +165,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 		s.service = 50 * time.Millisecond
 		loop := func(lasting time.Duration) (refused int) {
 			s.refused = 0
-			var clients sync.WaitGroup
+			clients := s.group()
 			for range crowd {
 				clients.Go(func() {
 					var place Place
@@ -207,22 +185,22 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 
 func TestRetriesReturnInTurnAndAreNotRefused(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		var all sync.WaitGroup
+		all := s.group()
 		all.Go(func() { s.offer(3, 5*time.Second) })
-		time.Sleep(3 * time.Second)
+		s.sleep(3 * time.Second)
 		for range 2000 {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := s.gate.Enter(&place, 0, Retry); verdict != nil && <-verdict != nil {
+				if _, err := s.enter(&place, 0, Retry); err != nil {
 					t.Error("a retry was refused")
 				}
 				if flying := s.gate.State().Flying; flying > 1000 {
 					t.Errorf("%d in flight", flying)
 				}
-				s.workers <- struct{}{}
-				time.Sleep(s.service)
-				<-s.workers
+				s.workers.acquire()
+				s.sleep(s.service)
+				s.workers.release()
 			})
 		}
 		all.Wait()
@@ -231,13 +209,13 @@ func TestRetriesReturnInTurnAndAreNotRefused(t *testing.T) {
 
 // stall takes that many of the shard's workers away for a while, from a second on.
 func (s *shard) stall(workers int, lasting time.Duration) {
-	time.Sleep(time.Second)
+	s.sleep(time.Second)
 	for range workers {
-		go func() {
-			s.workers <- struct{}{}
-			time.Sleep(lasting)
-			<-s.workers
-		}()
+		s.spawn(func() {
+			s.workers.acquire()
+			s.sleep(lasting)
+			s.workers.release()
+		})
 	}
 }
 
@@ -245,7 +223,7 @@ func TestHiccupsRefuseNothing(t *testing.T) {
 	for name, workers := range map[string]int{"stopped": 16, "slowed": 15} {
 		t.Run(name, func(t *testing.T) {
 			withShards(t, func(t *testing.T, s, other *shard) {
-				var beside sync.WaitGroup
+				beside := s.group()
 				beside.Go(func() { s.stall(workers, 700*time.Millisecond) })
 				beside.Go(func() {
 					if _, p99 := other.offer(0.8, 3*time.Second); other.refused > 0 || p99 > 30*time.Millisecond {
@@ -267,9 +245,9 @@ func TestFailoverExcusesOnlyItsOwnBacklog(t *testing.T) {
 		if s.offer(2, 2*time.Second); s.refused > 0 {
 			t.Errorf("%d of a failover's backlog refused", s.refused)
 		}
-		time.Sleep(warmUp * interval)
+		s.sleep(warmUp * interval)
 		s.offer(3, 2*time.Second)
-		time.Sleep(2 * spell * interval)
+		s.sleep(2 * spell * interval)
 		s.gate.Excuse()
 		if s.offer(3, 2*time.Second); s.refused == 0 {
 			t.Error("a failover excused an overload that was there before it")
@@ -281,11 +259,11 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		idle := make([]Place, 100)
 		for i := range idle {
-			if verdict := s.gate.Enter(&idle[i], 0, New); verdict != nil && <-verdict != nil {
+			if _, err := s.enter(&idle[i], 0, New); err != nil {
 				t.Fatal("one was refused")
 			}
 		}
-		time.Sleep((lifetime + 1) * interval)
+		s.sleep((lifetime + 1) * interval)
 		if flying := s.gate.State().Flying; flying != 0 {
 			t.Errorf("%d still count", flying)
 		}
@@ -298,37 +276,31 @@ func TestIdleTransactionsStopCounting(t *testing.T) {
 // Each of many distant shards has a short queue now and then, so at any moment some have one.
 func TestScatteredQueuesAreNoOverload(t *testing.T) {
 	const shards, rate, latency = 64, 5000, 40 * time.Millisecond
-	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer budget.Close()
-	synctest.Test(t, func(t *testing.T) {
-		gate, began := NewGate(budget, shards, 0), time.Now()
-		var all sync.WaitGroup
-		var refused atomic.Int64
+	simulate(t, shards, func(t *testing.T, s *world) {
+		gate, began := s.gate, time.Now()
+		all := s.group()
+		var refused int
 		for i := range 4 * rate {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := gate.Enter(&place, i%shards, New); verdict != nil && <-verdict != nil {
-					refused.Add(1)
+				if _, err := s.enter(&place, i%shards, New); err != nil {
+					refused++
 					return
 				}
-				time.Sleep(latency)
+				s.sleep(latency)
 				var delay time.Duration
 				if (int(time.Since(began)/interval)+i)%16 == 0 {
 					delay = 2 * target
 				}
 				gate.Report(i%shards, Sample{Queued: delay})
 			})
-			time.Sleep(time.Second / rate)
+			s.sleep(time.Second / rate)
 		}
-		if waiting := gate.State().Waiting; refused.Load() > 0 || waiting > 0 {
-			t.Errorf("%d were refused, and %d wait", refused.Load(), waiting)
+		if waiting := gate.State().Waiting; refused > 0 || waiting > 0 {
+			t.Errorf("%d were refused, and %d wait", refused, waiting)
 		}
 		all.Wait()
-		time.Sleep(time.Minute)
 	})
 }
 
@@ -336,8 +308,8 @@ func TestScatteredQueuesAreNoOverload(t *testing.T) {
 func TestCongestedShardsShareNoWindow(t *testing.T) {
 	withShards(t, func(t *testing.T, hot, other *shard) {
 		hot.service, other.service = 40*time.Millisecond, 40*time.Millisecond
-		other.workers = make(chan struct{}, 400)
-		var beside sync.WaitGroup
+		other.workers = other.semaphore(400)
+		beside := hot.group()
 		beside.Go(func() { hot.offer(5, 6*time.Second) })
 		other.offer(0.5, time.Second) // the window opens
 		if used, p99 := other.offer(0.5, 4*time.Second); other.refused > 0 || used < 0.49 || p99 > 2*other.service {
@@ -351,7 +323,7 @@ func TestReadsPassWritersThatWaitForBackends(t *testing.T) {
 	withShards(t, func(t *testing.T, writers, readers *shard) {
 		readers.number, readers.claim = writers.number, Reading
 		writers.service = 200 * time.Millisecond
-		var beside sync.WaitGroup
+		beside := writers.group()
 		beside.Go(func() { writers.offer(5, 8*time.Second) })
 		if _, p99 := readers.offer(0.5, 5*time.Second); readers.refused > 0 || p99 > 2*readers.service {
 			t.Errorf("%d reads were refused, and their p99 was %v", readers.refused, p99)
@@ -366,26 +338,24 @@ func TestReadsPassWritersThatWaitForBackends(t *testing.T) {
 // Transactions of several quick trips keep the processors saturated, and nothing queues.
 func TestSaturationWithoutDelayHoldsNothingUp(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		var all sync.WaitGroup
-		var waited atomic.Int64
+		all := s.group()
+		var waited int
 		for i := range 6000 {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := s.gate.Enter(&place, 0, New); verdict != nil {
-					if <-verdict; i >= 3000 {
-						waited.Add(1)
-					}
+				if queued, _ := s.enter(&place, 0, New); queued && i >= 3000 {
+					waited++
 				}
 				for range 20 {
-					time.Sleep(2 * time.Millisecond)
+					s.sleep(2 * time.Millisecond)
 					s.gate.Report(0, Sample{Trip: 2 * time.Millisecond, Strain: strain.Saturated})
 				}
 			})
-			time.Sleep(time.Millisecond)
+			s.sleep(time.Millisecond)
 		}
-		if all.Wait(); waited.Load() > 0 {
-			t.Errorf("%d waited at the gate", waited.Load())
+		if all.Wait(); waited > 0 {
+			t.Errorf("%d waited at the gate", waited)
 		}
 	})
 }

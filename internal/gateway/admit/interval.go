@@ -21,6 +21,7 @@ const (
 // status is what a line tells its Gate.
 type status struct {
 	demand
+	load load
 	// sessions counts those that wait or are in flight, and saturated says that they are short of processors.
 	sessions  int
 	saturated bool
@@ -32,11 +33,10 @@ type status struct {
 func (l *line) tick(g *Gate, span float64) (st status) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	arrived := float64(l.arrived) / span
-	st.sessions, st.served, st.returned = l.flying+len(l.queue), l.served, l.returned
-	st.queued, st.paced = l.arrived, l.paced
-	l.arrived, l.paced, l.served, l.returned = 0, 0, 0, 0
-	if g.dazed > 0 {
+	st.demand, st.sessions = l.tally, l.flying+len(l.queue)
+	l.tally = demand{held: l.tally.held}
+	arrived := float64(st.queued) / span
+	if g.dazed > 0 || g.shedding.loop.shown {
 		for _, p := range l.queue {
 			p.rhythm.presumePaced(g.shedding.loop.era)
 		}
@@ -48,10 +48,11 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	l.measure(span)
 	l.moveWindow(g.shedding.phase != orderly || g.shedding.crowded, l.weight(g.mean))
 	l.age()
-	if l.congested > 0 && len(l.queue) > 0 {
-		st.waiting, st.arrived = len(l.queue), arrived
-		st.rate, st.capacity, st.record = l.rate, l.capacity, l.record
+	if st.standing = len(l.queue); l.congested > 0 && len(l.queue) > 0 {
+		st.waiting, st.capacity = len(l.queue), l.capacity
 	}
+	st.load = l.load()
+	l.exempt = g.shedding.phase == refusing && !g.shedding.loop.open() && !st.load.ailing
 	l.shed(&g.shedding, g.maxDelay, arrived)
 	l.serve()
 	l.pressure.Store(int64(l.congested + l.waiting()))
@@ -61,6 +62,18 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 }
 
 func (l *line) level() strain.Level { return strain.Level(l.strain.Load()) }
+
+// load remembers an ailment for a while, since a narrow window hides it.
+func (l *line) load() load {
+	if l.ailed = max(l.ailed-1, 0); l.ails.Swap(false) {
+		l.ailed = spell
+	}
+	return load{
+		rate: l.rate, waiting: len(l.queue),
+		ailing: l.congested > 0 && l.ailed > 0,
+		roomy:  l.congested == 0 && len(l.queue) == 0 && l.ailed == 0,
+	}
+}
 
 // weight takes the mean of the sessions at the lines that are short of processors. Their shards
 // may share those, and with equal windows all sessions would then gather at the most wanted.
@@ -83,6 +96,12 @@ func (l *line) moveWindow(overloaded bool, weight float64) {
 		r = none
 	case l.pressed > 0 && l.pressed < strainLag, (slow || !heard) && max(l.level(), strain.Now()) >= strain.Busy:
 		r = doubtful
+	}
+	switch {
+	case r == none:
+		l.standing++
+	case heard || l.waiting() == 0: // slow statements leave intervals without an answer
+		l.standing = 0
 	}
 	// Under overload, neither a lull in the reports nor a shard's silence may let the crowd in.
 	if overloaded && l.waiting() > 0 && l.congested > 0 {
@@ -110,31 +129,18 @@ func (l *line) age() {
 
 // shed refuses the overdue, and chooses the end of the queue from which the rest are served.
 func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
-	patience := time.Duration(s.patience()) * delay
-	// A queue that will soon be served is no overload, even if one was left at its bottom.
-	short := int(l.capacity * s.delay / 2)
-	if s.hurries() {
-		for l.congested > 0 && len(l.queue) > short/4 {
-			l.refuseOldest(s)
+	l.short = max(int(l.capacity*s.delay/4), l.floor)
+	for s.phase == refusing && (len(l.queue) > 2*l.short || l.overdue(delay)) || s.crowded && l.overdue(longestWait*delay) {
+		if !l.refuse(l.queue[0], s.spells) {
+			break
 		}
 	}
-	// Each interval refuses its share, early if need be. Otherwise a closed loop's sessions would stay
-	// in the bunches in which they came, and between two bunches even the newest would have waited long.
-	share := len(l.queue) * int(interval) / int(patience)
-	for s.phase == refusing && l.congested > 0 && len(l.queue) > short && (l.overdue(patience) || share > 0 && l.overdue(delay)) {
-		share--
-		l.refuseOldest(s)
-	}
 	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
-	sudden := l.pressed < 2*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
-	l.newestFirst = (s.phase != orderly || sudden) && !l.overdue(patience)
+	sudden := l.pressed < 3*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
+	hurried := s.phase == surging || s.phase == refusing && l.overdue(delay)
+	l.newestFirst = (hurried || sudden) && !l.overdue(longWait*delay)
 }
 
-func (l *line) refuseOldest(s *shedding) {
-	s.refuse(&l.queue[0].refusedIn)
-	l.queue[0].answer(ErrCongested)
-}
-
-func (l *line) overdue(patience time.Duration) bool {
-	return len(l.queue) > 0 && time.Since(l.queue[0].since) > patience
+func (l *line) overdue(limit time.Duration) bool {
+	return len(l.queue) > 0 && time.Since(l.queue[0].since) > limit
 }

@@ -14,6 +14,7 @@ type line struct {
 	trips         trips
 	wire          wire
 	strain        atomic.Uint32 // the latest strain.Level
+	ails          atomic.Bool
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
 
@@ -25,12 +26,19 @@ type line struct {
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
-	// These are for this interval's demand.
-	arrived, paced, served, returned int
+	// short is how many may wait during refusals, of which allowance has how many are left in this interval, for all lines.
+	short     int
+	allowance *atomic.Int64
+	// tally has the counts of this interval's demand.
+	tally demand
 	// pressed counts the intervals in a row that have ended with some waiting.
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
 	readsCongested int
+	// ailed counts down the intervals since a Sample was Ailing, and ails says that one of this interval was.
+	ailed int
+	// exempt says that the present refusals are only for other lines, which ail.
+	exempt bool
 }
 
 // Place is an attempt's place at a Gate, or past it. The zero value is neither.
@@ -41,10 +49,12 @@ type Place struct {
 	since    time.Time
 	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
+	retry    bool
 	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one waited, and then ran.
 	refusedIn int
 	served    bool
 	rhythm    rhythm
+	last      *line
 }
 
 // Held reports whether p has entered a Gate and not left.
@@ -56,15 +66,18 @@ func (p *Place) Leave() {
 	if l == nil {
 		return
 	}
-	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm}
+	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm, last: l}
 	next.rhythm.leftAt = time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.tally.held--
 	switch {
 	case p.passed:
-		l.ended++
+		if l.ended++; !p.retry {
+			l.tally.ended++
+		}
 		if !p.since.IsZero() {
-			l.served++
+			l.tally.served++
 			next.served = true
 		}
 		l.discount(p)
@@ -103,11 +116,12 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p.line = l
+	p.line, p.retry = l, claim == Retry
+	l.tally.held++
 	if p.served && now.Sub(p.rhythm.leftAt) < m.straightBack {
-		l.returned++
+		l.tally.returned++
 	}
-	if claim == Holding || claim == Reading && l.readsCongested == 0 || !l.full() {
+	if claim == Holding || claim == Reading && l.readsFindRoom() || !l.full() {
 		l.pass(p)
 		return nil
 	}
@@ -116,13 +130,36 @@ func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
 	p.queue = &l.retries
 	if claim != Retry {
 		p.queue = &l.queue
-		if l.arrived++; p.rhythm.paced(m.era) {
-			l.paced++
+		if l.tally.queued++; p.rhythm.paced(m.era) {
+			l.tally.paced++
+		}
+		if p.last != nil && p.last != l {
+			l.tally.roaming++
 		}
 	}
 	*p.queue = append(*p.queue, p)
-	return p.verdict
+	verdict := p.verdict
+	if m.spell > 0 && !p.retry && len(l.queue) > l.short {
+		l.refuse(p, m.spell)
+	}
+	return verdict
 }
+
+// refuse turns away p, which is at one end of the queue, and reports whether it may.
+func (l *line) refuse(p *Place, spell int) bool {
+	if l.congested == 0 || l.exempt || l.allowance.Add(-1) < 0 {
+		return false
+	}
+	if p.refusedIn != spell {
+		p.refusedIn = spell
+		l.tally.refused++
+	}
+	p.answer(ErrCongested)
+	return true
+}
+
+// readsFindRoom is bounded, since congestion can take a second to show, and thousands of reads would be in flight by then.
+func (l *line) readsFindRoom() bool { return l.readsCongested == 0 && l.flying < l.limit+l.open() }
 
 func (l *line) waiting() int { return len(l.queue) + len(l.retries) }
 

@@ -6,8 +6,9 @@ const (
 	// straightBack is the longest pause between a session's transactions in a closed loop.
 	// Refusals use up an open loop's sessions so fast that they rest only briefly.
 	straightBack, briefRest = 50 * time.Millisecond, 10 * time.Millisecond
-	// proof is for how many intervals in a row a loop must look open.
-	proof = 4
+	// proof is for how many intervals sessions must stay away from a growing crowd. A closed
+	// loop's do so too while their client starts the rest, at over startRate in an interval.
+	proof, startRate = 8, 900
 )
 
 // loop tells how clients answer a wait. In a closed loop each comes straight back with its next transaction. Waiting
@@ -16,10 +17,13 @@ const (
 type loop struct {
 	// These are recent means of the demand's.
 	served, returned, queued, paced float64
-	// signs counts the intervals in a row in which it has looked open.
-	signs int
-	// left is for how many more it counts as open. Once all its sessions have work in arrears, it looks closed.
+	// largest is the most sessions that this crowd has had. signs counts the intervals in which it grew while others stayed away.
+	largest, signs int
+	// left is for how many more intervals it counts as open. That is brief, or the next application would inherit it.
+	// Sessions that have work in arrears look closed, so the lasting memory is each one's own rhythm.
 	left int
+	// shown says that this interval's crowd has grown as only an open loop's does.
+	shown bool
 	// era goes up when refusals have shown that the sessions' earlier pauses no longer count.
 	era int
 }
@@ -27,30 +31,31 @@ type loop struct {
 // observe takes one interval's counts. They prove nothing unless many wait. Nor do late returns unless more are
 // pressing in, since a closed loop's sessions come back late while processors are short.
 func (l *loop) observe(d demand, many bool) {
-	follow := func(mean *float64, count int) { *mean += (float64(count) - *mean) / 8 }
-	follow(&l.served, d.served)
-	follow(&l.returned, d.returned)
-	follow(&l.queued, d.queued)
-	follow(&l.paced, d.paced)
-	rests := d.arrived > d.rate && l.served >= 0.25 && l.returned < l.served/4
-	if !many || !rests && !l.wasPaced() {
-		l.signs = 0
-	} else if l.signs++; l.signs >= proof {
-		l.presumeOpen()
+	follow(&l.served, float64(d.served), recentSpan)
+	follow(&l.returned, float64(d.returned), recentSpan)
+	follow(&l.queued, float64(d.queued), recentSpan)
+	follow(&l.paced, float64(d.paced), recentSpan)
+	if l.left, l.shown = max(l.left-1, 0), false; !many {
+		l.largest, l.signs = 0, 0
+		return
+	}
+	stayAway := l.served >= 0.25 && l.returned < l.served/4
+	grows := stayAway && d.held > l.largest
+	if l.largest = max(l.largest, d.held); grows {
+		l.signs++
+	}
+	l.shown = grows && l.signs >= max(proof, d.held/startRate)
+	if l.shown || d.queued > 0 && (l.open() && stayAway || l.paced > l.queued/2) {
+		l.left = proof
 	}
 }
-
-// wasPaced reports whether most of those that wait had time to spare before.
-func (l *loop) wasPaced() bool { return l.paced > l.queued/2 }
 
 // inArrears reports whether most of those that are served come straight back.
 func (l *loop) inArrears() bool { return l.returned >= l.served/2 }
 
-func (l *loop) presumeOpen() { l.left = spell }
-
-// close follows refusals that gave the sessions no rest, however quickly they came.
-func (l *loop) close() { *l = loop{served: l.served, returned: l.returned, era: l.era + 1} }
-
-func (l *loop) forget() { l.left = max(l.left-1, 0) }
+// close follows refusals that gave the sessions no rest.
+func (l *loop) close() {
+	*l = loop{largest: l.largest, served: l.served, returned: l.returned, era: l.era + 1}
+}
 
 func (l *loop) open() bool { return l.left > 0 }

@@ -3,29 +3,19 @@ package admit
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
 // loopOver runs a closed loop for a while. Each transaction goes to the shard that pick returns.
-func loopOver(sessions int, lasting time.Duration, pick func(*rand.Rand) *shard) {
-	loopWithLags(sessions, lasting, 0, pick)
-}
-
-// loopWithLags gives each session a lag of its own. Those that act at the same instant do so in the order that the machine runs them.
-func loopWithLags(sessions int, lasting, longest time.Duration, pick func(*rand.Rand) *shard) {
-	var clients sync.WaitGroup
-	lags := rand.New(rand.NewPCG(0, 0))
+func (w *world) loopOver(sessions int, lasting time.Duration, pick func(*rand.Rand) *shard) {
+	clients := w.group()
 	for i := range sessions {
-		lag := time.Duration(lags.Float64() * float64(longest))
 		clients.Go(func() {
-			time.Sleep(lag)
 			var place Place
 			random := rand.New(rand.NewPCG(1, uint64(i)))
 			for began := time.Now(); time.Since(began) < lasting; {
-				_ = pick(random).transactWithLag(&place, lag)
+				_ = pick(random).transactAt(&place)
 			}
 		})
 	}
@@ -46,42 +36,40 @@ func TestAStepInLoadIsRefusedBeforeItsQueueIsLong(t *testing.T) {
 	})
 }
 
-func TestALargeClosedLoopWaits(t *testing.T) {
-	withShards(t, func(t *testing.T, s, _ *shard) {
-		loopOver(throng, 4*time.Second, func(*rand.Rand) *shard { return s })
-		if s.refused > 0 || s.quantile(0.99) > 700*time.Millisecond {
+func TestALargeClosedLoopWaitsItsTurn(t *testing.T) {
+	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+		s.loopOver(sessions, 12*time.Second, func(*rand.Rand) *shard { return s })
+		turn := s.service * time.Duration(sessions/s.workers.size)
+		if s.refused > 0 || s.quantile(0.99) > turn*4/3 {
 			t.Errorf("%d refused, and a p99 of %v", s.refused, s.quantile(0.99))
 		}
 	})
 }
 
-// Refused at the Gate's delay, each session would be back ten times a second.
+// Its turn would come after half a minute.
 func TestAClosedLoopTooLargeToWaitIsRefusedSlowly(t *testing.T) {
-	const sessions = 1000
+	const sessions, limit = 10_000, longestWait * DefaultMaxDelay
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.service = 50 * time.Millisecond
-		var all sync.WaitGroup
-		all.Go(func() { loopOver(sessions, 12*time.Second, func(*rand.Rand) *shard { return s }) })
-		time.Sleep(6 * time.Second)
-		s.mu.Lock()
-		s.took, s.refused = nil, 0
-		s.mu.Unlock()
-		time.Sleep(5 * time.Second)
-		s.mu.Lock()
-		if s.refused == 0 || s.refused > 5*sessions || s.quantile(0.95) > 250*time.Millisecond {
-			t.Errorf("%d refused in five seconds, and a p95 of %v", s.refused, s.quantile(0.95))
+		s.loopOver(sessions, 3*limit, func(*rand.Rand) *shard { return s })
+		if s.refused == 0 || s.refused > 3*sessions || s.quantile(1) > limit*3/2 {
+			t.Errorf("%d refused, and the longest took %v", s.refused, s.quantile(1))
 		}
-		s.mu.Unlock()
-		all.Wait()
 	})
 }
 
 func TestShardsThatShareProcessorsShareTheWait(t *testing.T) {
+	t.Run("in lockstep", func(t *testing.T) { checkSharedWait(t, time.Microsecond) })
+	t.Run("drifting apart", func(t *testing.T) { checkSharedWait(t, 100*time.Microsecond) })
+}
+
+func checkSharedWait(t *testing.T, longestLag time.Duration) {
 	withShards(t, func(t *testing.T, wanted, other *shard) {
-		wanted.workers = make(chan struct{}, 2)
+		wanted.workers = wanted.semaphore(2)
 		other.workers = wanted.workers
 		wanted.processors, other.processors = true, true
-		loopWithLags(300, 10*time.Second, 100*time.Microsecond, func(random *rand.Rand) *shard {
+		wanted.loopOver(300, 10*time.Second, func(random *rand.Rand) *shard {
+			wanted.sleep(time.Duration(random.Int64N(int64(longestLag))))
 			if random.IntN(10) < 6 {
 				return wanted
 			}
@@ -97,21 +85,21 @@ func TestShardsThatShareProcessorsShareTheWait(t *testing.T) {
 func TestThoseWhoWaitForARowLeaveTheWindowToOthers(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.processors = true
-		s.workers = make(chan struct{}, 1)
+		s.workers = s.semaphore(1)
 		s.service = 5 * time.Millisecond
-		var waiters sync.WaitGroup
+		waiters := s.group()
 		waiters.Go(func() {
 			for range 200 {
 				waiters.Go(func() {
 					var place Place
 					defer place.Leave()
 					s.gate.Enter(&place, s.number, Holding)
-					time.Sleep(2 * time.Second)
+					s.sleep(2 * time.Second)
 				})
-				time.Sleep(50 * time.Millisecond)
+				s.sleep(50 * time.Millisecond)
 			}
 		})
-		loopOver(50, 10*time.Second, func(*rand.Rand) *shard { return s })
+		s.loopOver(50, 10*time.Second, func(*rand.Rand) *shard { return s })
 		if served := len(s.took); served < 1900 {
 			t.Errorf("%d were served, of 2,000 that could be", served)
 		}
@@ -122,33 +110,44 @@ func TestThoseWhoWaitForARowLeaveTheWindowToOthers(t *testing.T) {
 // Transactions of five trips take 70% of the shard, which then stops for 40 ms.
 func TestAShortPausePassesWithNoQueueAtTheGate(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		s.workers = make(chan struct{}, 4)
-		var all sync.WaitGroup
-		all.Go(func() { s.stall(cap(s.workers), 40*time.Millisecond) })
-		var waited atomic.Int64
+		s.workers = s.semaphore(4)
+		all := s.group()
+		all.Go(func() { s.stall(s.workers.size, 40*time.Millisecond) })
+		var waited int
 		for i := range 4000 {
 			all.Go(func() {
 				var place Place
 				defer place.Leave()
-				if verdict := s.gate.Enter(&place, 0, New); verdict != nil {
-					if <-verdict; i > 1000 {
-						waited.Add(1)
-					}
+				if queued, _ := s.enter(&place, 0, New); queued && i > 1000 {
+					waited++
 				}
 				for range 5 {
 					sent := time.Now()
-					s.workers <- struct{}{}
+					s.workers.acquire()
 					delay := time.Since(sent)
-					time.Sleep(280 * time.Microsecond)
-					<-s.workers
+					s.sleep(280 * time.Microsecond)
+					s.workers.release()
 					s.gate.Report(0, Sample{Queued: delay, Trip: time.Since(sent)})
-					time.Sleep(2 * time.Millisecond)
+					s.sleep(2 * time.Millisecond)
 				}
 			})
-			time.Sleep(500 * time.Microsecond)
+			s.sleep(500 * time.Microsecond)
 		}
-		if all.Wait(); waited.Load() > 0 {
-			t.Errorf("%d waited at the gate", waited.Load())
+		if all.Wait(); waited > 0 {
+			t.Errorf("%d waited at the gate", waited)
 		}
+	})
+}
+
+// The shard's queue goes unreported, as one for processors does at first.
+func TestACrowdOfReadsWaitsAtTheGateBeforeCongestionShows(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.claim, s.silent = Reading, true
+		s.after(300*time.Millisecond, func() {
+			if state := s.gate.State(); state.Waiting < 9000 {
+				t.Errorf("%+v", state)
+			}
+		})
+		s.loopOver(10_000, time.Second, func(*rand.Rand) *shard { return s })
 	})
 }

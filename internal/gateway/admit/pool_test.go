@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 )
@@ -12,15 +11,16 @@ import (
 // pool is an application's sessions, which take its transactions from one backlog.
 type pool struct {
 	*shard
-	due      chan time.Time
-	sessions sync.WaitGroup
+	due      []time.Time
+	work     *semaphore
+	sessions *group
 	// from is when the counting begins. late has each served transaction's time from when it was due.
 	from time.Time
 	late []time.Duration
 }
 
 func newPool(s *shard, sessions int, from time.Duration) *pool {
-	p := &pool{shard: s, due: make(chan time.Time, 1<<20), from: time.Now().Add(from)}
+	p := &pool{shard: s, work: s.semaphore(0), sessions: s.group(), from: time.Now().Add(from)}
 	for range sessions {
 		p.sessions.Go(p.serve)
 	}
@@ -29,31 +29,39 @@ func newPool(s *shard, sessions int, from time.Duration) *pool {
 
 func (p *pool) serve() {
 	var place Place
-	for due := range p.due {
+	for p.work.acquire(); len(p.due) > 0; p.work.acquire() {
+		due := p.due[0]
+		p.due = p.due[1:]
 		if p.transactAt(&place) == nil && due.After(p.from) {
-			p.mu.Lock()
 			p.late = append(p.late, time.Since(due))
-			p.mu.Unlock()
 		}
 	}
 }
 
-func (p *pool) capacity() float64 { return float64(cap(p.workers)) / p.service.Seconds() }
+func (p *pool) capacity() float64 { return float64(p.workers.size) / p.service.Seconds() }
 
 // offer starts that long ago.
 func (p *pool) offer(load float64, ago, lasting time.Duration) {
 	began := time.Now()
 	for due := began.Add(-ago); due.Sub(began) < lasting; due = due.Add(time.Duration(float64(time.Second) / p.capacity() / load)) {
-		time.Sleep(time.Until(due))
-		p.due <- due
+		p.sleep(time.Until(due))
+		p.due = append(p.due, due)
+		p.work.release()
 	}
+}
+
+// finish waits for the backlog to be served.
+func (p *pool) finish() {
+	for range p.sessions.started {
+		p.work.release()
+	}
+	p.sessions.Wait()
 }
 
 func (p *pool) wantShed(t *testing.T) {
 	t.Helper()
 	counted := time.Since(p.from)
-	close(p.due)
-	p.sessions.Wait()
+	p.finish()
 	slices.Sort(p.late)
 	used, p99 := float64(len(p.late))/p.capacity()/counted.Seconds(), p.late[len(p.late)*99/100]
 	if t.Logf("%.2f of the capacity was used, with a p99 of %v", used, p99); used < 0.95 || p99 > 250*time.Millisecond {
@@ -91,8 +99,8 @@ func TestAnOpenLoopThatBeginsDuringAPauseIsRefused(t *testing.T) {
 
 func TestAClosedLoopWaitsThroughAPause(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		time.AfterFunc(3*time.Second, s.gate.daze)
-		if loopOver(1667, 8*time.Second, func(*rand.Rand) *shard { return s }); s.refused > 0 {
+		s.after(3*time.Second, s.gate.daze)
+		if s.loopOver(1667, 8*time.Second, func(*rand.Rand) *shard { return s }); s.refused > 0 {
 			t.Errorf("%d were refused", s.refused)
 		}
 	})
@@ -100,26 +108,35 @@ func TestAClosedLoopWaitsThroughAPause(t *testing.T) {
 
 func TestSessionsThatTurnToAClosedLoopAreRefusedOnlyAtFirst(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		var clients sync.WaitGroup
+		clients := s.group()
 		for i := range 1667 {
 			clients.Go(func() {
 				var place Place
-				time.Sleep(time.Duration(i) * time.Millisecond)
+				s.sleep(time.Duration(i) * time.Millisecond)
 				for range 3 {
 					_ = s.transactAt(&place)
-					time.Sleep(2 * time.Second)
+					s.sleep(2 * time.Second)
 				}
 				for began := time.Now(); time.Since(began) < 22*time.Second; {
 					_ = s.transactAt(&place)
 				}
 			})
 		}
-		time.Sleep(23 * time.Second)
-		s.mu.Lock()
+		s.sleep(23 * time.Second)
 		first := s.refused
-		s.mu.Unlock()
 		if clients.Wait(); first == 0 || s.refused > first {
 			t.Errorf("%d were refused at first, and %d later", first, s.refused-first)
+		}
+	})
+}
+
+func TestAClosedLoopInheritsNoVerdict(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.offer(3, 2*time.Second)
+		s.sleep(300 * time.Millisecond)
+		first := s.refused
+		if s.loopOver(1667, 4*time.Second, func(*rand.Rand) *shard { return s }); first == 0 || s.refused > first {
+			t.Errorf("%d of an open loop were refused, and then %d of a closed one", first, s.refused-first)
 		}
 	})
 }
@@ -139,17 +156,63 @@ func TestALongerWayIsNoCongestion(t *testing.T) {
 		s.link = true
 		p := newPool(s, 2600, 5*time.Second)
 		p.offer(0.7, 0, 2*time.Second)
-		s.mu.Lock()
 		s.distance = 40 * time.Millisecond
-		s.mu.Unlock()
 		p.offer(0.7, 0, 3*time.Second)
-		s.mu.Lock()
 		early := s.refused
-		s.mu.Unlock()
 		p.offer(0.7, 0, 5*time.Second)
-		close(p.due)
-		if p.sessions.Wait(); s.refused > 0 || slices.Max(p.late) > 50*time.Millisecond {
+		if p.finish(); s.refused > 0 || slices.Max(p.late) > 50*time.Millisecond {
 			t.Errorf("%d and then %d were refused, and the last took up to %v", early, s.refused-early, slices.Max(p.late))
+		}
+	})
+}
+
+// failOver stops the shard for two seconds, and its successor is half as fast for two more.
+func (s *shard) failOver() {
+	s.spawn(func() { s.stall(s.workers.size/2, 2*time.Second) })
+	s.spawn(func() { s.stall(s.workers.size/2, 4*time.Second) })
+	s.after(3*time.Second, s.gate.Excuse)
+}
+
+// The backlog takes 16 s to drain, and most of it is in the application.
+func TestAFailoversBacklogDrainsWithNoRefusal(t *testing.T) {
+	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+		p := newPool(s, sessions, 32*time.Second)
+		s.after(9*time.Second, s.failOver)
+		p.offer(0.85, 0, 33*time.Second)
+		if p.finish(); s.refused > 0 || slices.Max(p.late) > 50*time.Millisecond {
+			t.Errorf("%d were refused, and the last took up to %v", s.refused, slices.Max(p.late))
+		}
+	})
+}
+
+func TestAnOverloadThatBeginsDuringAFailoverIsRefused(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		p := newPool(s, 1667, 18*time.Second)
+		s.after(5*time.Second, s.failOver)
+		p.offer(0.5, 0, 7*time.Second)
+		p.offer(2, 0, 13*time.Second)
+		p.wantShed(t)
+	})
+}
+
+func TestAShardThatStaysSlowIsShed(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		p := newPool(s, 1667, 15*time.Second)
+		s.after(6*time.Second, func() { s.spawn(func() { s.stall(8, time.Minute/2) }) })
+		p.offer(0.8, 0, 18*time.Second)
+		s.workers.size /= 2
+		p.wantShed(t)
+	})
+}
+
+// Clients that come straight back would be refused a thousand times a second each.
+func TestRefusalsAreRationed(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.gate.daze()
+		s.after(2*time.Second, func() { s.took, s.refused = nil, 0 })
+		s.loopOver(1667, 4*time.Second, func(*rand.Rand) *shard { return s })
+		if s.refused == 0 || s.refused > ration*len(s.took) || s.quantile(0.95) > 250*time.Millisecond {
+			t.Errorf("%d were refused and %d served, with a p95 of %v", s.refused, len(s.took), s.quantile(0.95))
 		}
 	})
 }

@@ -1,24 +1,34 @@
 package admit
 
-import "time"
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
+)
 
 const (
-	// A crowd may wait for any time. So may a throng for closedPatience, in multiples of the Gate's delay, if its loop is closed.
-	crowd, throng  = 400, 2048
-	closedPatience = 20
-	// longWait, in the same unit, is when one that has been passed over is served first, or refused in a closed loop.
-	longWait = 10
-	// lasting is for how many intervals an overload must fail to shrink before anyone is refused.
-	lasting = 40
-	// outrunWeight is for how many of those an interval counts if an open loop has outrun shards at full speed.
-	outrunWeight = 10
+	// Up to a crowd may wait for any time.
+	crowd = 400
+	// longWait, in multiples of the Gate's delay, is when one that has been passed over is served first.
+	// After longestWait, one of more than a crowd is refused in any loop.
+	longWait, longestWait = 10, 100
+	// A surge is refused up to steepest times sooner if its queue is long.
+	steepest = 3
 	// warmUp is for how many intervals an excuse holds.
 	warmUp = 200
 	// spell is for how many intervals refusals go on. Another follows if they are still needed.
 	spell = 80
-	// longestArrears is for how many intervals quick refusals may fail to clear a loop's backlog before it counts as closed.
+	// longestArrears is for how many intervals refusals may fail to clear a loop's backlog before it counts as closed.
 	longestArrears = 400
+	// An interval's refusals are limited to so many for each transaction served, and at least to
+	// leastRation. Otherwise clients that come straight back would take the processors from the admitted.
+	ration, leastRation = 12, 50
+	// strainedRation holds while the gateway is short of processors. A refusal costs it over half of what serving would.
+	strainedRation = 6
 )
+
+// patience is for how many intervals a crowd may fail to shrink before anyone is refused.
+var patience = [...]float64{surge: 40, stall: warmUp, drain: 2400}
 
 // phase is how a Gate treats those that wait.
 type phase byte
@@ -28,108 +38,107 @@ const (
 	orderly phase = iota
 	// surging admits the newest first, so that those admitted have hardly waited. The rest are served if it passes.
 	surging
-	// refusing also turns away those that are overdue.
+	// refusing keeps the queues short.
 	refusing
 )
 
 // demand is what lines tell their Gate at the end of an interval.
 type demand struct {
-	// These count only at congested shards. Other waits are for locks or a failover. arrived is how many
-	// began to wait in the interval, and the rates are the windows'.
-	waiting                         int
-	arrived, rate, capacity, record float64
+	// standing counts all that wait, and waiting those at congested shards, which have that capacity. Other waits are for locks or a failover.
+	standing, waiting int
+	capacity          float64
+	// held counts the sessions that wait or have been admitted, and ended the transactions whose first attempts ended.
+	held, ended int
 	// served counts the attempts that ended after a wait, and returned the sessions that came straight back from such a one.
 	served, returned int
 	// queued counts all that began to wait, and paced those among them whose sessions have had time to spare.
 	queued, paced int
+	// roaming counts those among them whose last transactions began on other shards.
+	roaming int
+	// refused counts the sessions that this spell had not refused before.
+	refused int
 }
 
 func (d *demand) add(other demand) {
 	d.waiting += other.waiting
-	d.arrived += other.arrived
-	d.rate += other.rate
+	d.standing += other.standing
 	d.capacity += other.capacity
-	d.record += other.record
+	d.held += other.held
+	d.ended += other.ended
 	d.served += other.served
 	d.returned += other.returned
 	d.queued += other.queued
 	d.paced += other.paced
-}
-
-// outruns tells overload from a stall, in which the queue grows because the shards are far below their usual rate.
-func (d *demand) outruns() bool {
-	return d.rate > d.record/2 && d.arrived > 1.5*d.record
+	d.roaming += other.roaming
+	d.refused += other.refused
 }
 
 // shedding tells lasting overload from a backlog that will drain. It has no clock and no lock.
 type shedding struct {
 	// delay is the Gate's, in intervals.
-	delay float64
-	phase phase
-	loop  loop
-	// age counts the intervals of an overload in which it did not shrink, and then those of a spell.
-	age int
+	delay   float64
+	phase   phase
+	loop    loop
+	arrears arrears
+	balance balance
+	// worn is the share of its patience that the present crowd has used.
+	worn float64
 	// depth is the recent mean of how many wait, and crowded says that more than a crowd do now.
 	depth   float64
 	crowded bool
-	// spells numbers them from 1, and refused counts the sessions that this one has refused.
-	spells, refused int
-	// hurried counts the intervals for which the sessions have been in arrears, although they were refused at once.
-	hurried int
+	// calm says that few wait, for any reason.
+	calm bool
+	// spells numbers them from 1. age counts the intervals of this one, and refused the sessions that it has refused.
+	spells, age, refused int
+	// restless counts the intervals for which the sessions have been in arrears, although they were refused.
+	restless int
 	// excused and recovering count down the intervals since an excuse and since refusals.
 	excused, recovering int
 }
 
-// excuse does nothing if the overload was there before.
-func (s *shedding) excuse() {
-	if s.recovering == 0 {
-		s.excused = warmUp
-	}
-}
+func (s *shedding) excuse() { s.excused = warmUp }
 
-// advance ends an interval.
-func (s *shedding) advance(d demand) {
+// advance ends an interval that has lasted span times as long as it should.
+func (s *shedding) advance(d demand, span float64) {
 	s.excused = max(s.excused-1, 0)
 	s.recovering = max(s.recovering-1, 0)
-	s.depth += (float64(d.waiting) - s.depth) / 4
+	follow(&s.depth, float64(d.waiting), 4)
 	s.crowded = d.waiting > crowd
-	s.loop.observe(d, d.waiting > crowd/4 || s.phase == refusing)
-	if s.excused == 0 {
-		s.loop.forget()
-	}
+	s.arrears.observe(d, span)
+	s.calm = d.standing <= crowd/4 && s.phase == orderly
+	s.loop.observe(d, !s.calm)
 	if s.phase == refusing {
 		s.continueSpell(d)
 		return
 	}
 	s.phase = orderly
-	if s.loop.open() && d.waiting > crowd/4 && s.backlog(d.waiting, d) >= 0.5 {
+	if s.mayRefuse() && d.waiting > crowd/4 && s.backlog(d) >= 0.5 {
 		s.phase = surging
 	}
 	switch {
-	case !s.overloads(d.waiting, d):
-		s.age = 0
-	case s.age >= lasting && s.excused == 0:
-		s.loop.presumeOpen() // only quick refusals can show whether it is
+	case !s.crowded || s.backlog(d) < 1:
+		s.worn = 0
+	case s.worn >= 1 && s.mayRefuse():
 		s.beginSpell()
-	case s.loop.open() && d.outruns():
-		s.age += outrunWeight
 	case float64(d.waiting) >= 0.99*s.depth:
-		s.age++
+		s.worn += s.wear(d)
 	}
 }
 
-// backlog returns how long it would take to serve that many, in multiples of the Gate's delay.
-func (s *shedding) backlog(sessions int, d demand) float64 {
-	return float64(sessions) / max(d.capacity, 0.01) / s.delay
+func (s *shedding) mayRefuse() bool { return s.loop.open() || s.balance.lopsided() }
+
+// wear returns the share of its patience that a crowd uses in an interval.
+func (s *shedding) wear(d demand) float64 {
+	cause, wasOverloaded := s.arrears.explain(d.waiting), s.recovering > 0
+	if wasOverloaded || cause == surge && s.excused == 0 {
+		return min(s.backlog(d), steepest) / patience[surge]
+	}
+	return 1 / patience[max(cause, stall)]
 }
 
-// overloads reports whether that many sessions are too many to let wait.
-func (s *shedding) overloads(sessions int, d demand) bool {
-	patience := float64(closedPatience)
-	if s.loop.open() || sessions > throng {
-		patience = 1
-	}
-	return sessions > crowd && s.backlog(sessions, d) >= patience
+// backlog returns how long it would take to serve those that wait, in multiples of the Gate's delay.
+func (s *shedding) backlog(d demand) float64 {
+	return float64(d.waiting) / max(d.capacity, 0.01) / s.delay
 }
 
 func (s *shedding) beginSpell() {
@@ -139,38 +148,35 @@ func (s *shedding) beginSpell() {
 
 func (s *shedding) continueSpell(d demand) {
 	s.age++
+	s.refused += d.refused
 	s.recovering = warmUp
-	switch {
-	case !s.hurries():
-		s.hurried = 0
-	case s.hurried < longestArrears:
-		s.hurried++
-	default:
-		s.hurried = 0
+	if s.loop.inArrears() {
+		s.restless++
+	} else {
+		s.restless = max(s.restless-1, 0)
+	}
+	if s.restless >= longestArrears {
 		s.loop.close()
 	}
 	switch {
-	case s.age < spell:
-	case s.loop.open() && s.refused > crowd/4, s.overloads(s.refused, d):
+	case !s.mayRefuse(), s.age >= spell && s.refused <= crowd:
+		s.phase, s.worn, s.restless = orderly, 0, 0
+	case s.age >= spell:
 		s.beginSpell()
-	default:
-		s.phase, s.age, s.hurried = orderly, 0, 0
 	}
 }
 
-// patience returns after how many of the Gate's delays one that waits is overdue.
-// A closed loop's refusals come slowly, or they would take the processors from its transactions.
-func (s *shedding) patience() int {
-	if s.phase == refusing && s.loop.open() {
-		return 1
+// allowance returns how many may be refused in the next interval.
+func (s *shedding) allowance(own strain.Level) int64 {
+	each := float64(ration)
+	if own != strain.Easy {
+		each = strainedRation
 	}
-	return longWait
-}
-
-// hurries reports whether refusals must come at once, since the clients have work waiting for each session that waits here.
-// That would be ruinous for a closed loop, so late returns alone are not enough.
-func (s *shedding) hurries() bool {
-	return s.phase == refusing && s.loop.wasPaced() && s.loop.inArrears()
+	allowed := max(each*s.arrears.recent, leastRation)
+	if s.phase == refusing && s.age == 0 { // the queue that has built up goes at once
+		allowed += s.depth
+	}
+	return int64(allowed)
 }
 
 // mood is what an attempt needs to know of a shedding as it enters.
@@ -178,23 +184,18 @@ type mood struct {
 	calm         bool
 	era          int
 	straightBack time.Duration
+	// spell is the number of the spell of refusals, or zero.
+	spell int
 }
 
 func (s *shedding) mood() mood {
-	if s.phase == refusing && s.loop.wasPaced() {
-		return mood{era: s.loop.era, straightBack: briefRest}
+	if s.phase == refusing {
+		return mood{era: s.loop.era, straightBack: briefRest, spell: s.spells}
 	}
-	return mood{calm: s.phase == orderly && s.depth < crowd/4, era: s.loop.era, straightBack: straightBack}
-}
-
-// refuse counts a refusal of a session, given the last spell that refused it.
-func (s *shedding) refuse(last *int) {
-	if *last != s.spells {
-		*last, s.refused = s.spells, s.refused+1
-	}
+	return mood{calm: s.calm, era: s.loop.era, straightBack: straightBack}
 }
 
 // atRest reports whether advance has nothing left to count down.
 func (s *shedding) atRest() bool {
-	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && !s.loop.open()
+	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && s.loop.left == 0 && s.balance.score == 0
 }

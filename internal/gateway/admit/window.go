@@ -71,12 +71,7 @@ const (
 // adjust moves the limit. waiting says that some wait before the window, and weight multiplies the least limit.
 func (w *window) adjust(r room, waiting bool, weight float64) {
 	w.congested = max(w.congested-1, 0)
-	if w.standing++; r != none {
-		w.standing = 0
-	}
-	// By Little's law this many are prompt at full speed.
-	prompt := w.capacity * float64(w.prompt) / float64(interval)
-	open := max(w.rest, int(hiccup*prompt))
+	open := w.open()
 	switch pressed := waiting && w.full(); {
 	case r == none && (w.congested > 0 || w.standing >= onset):
 		w.limit = min(w.limit, w.flying*7/8) // no faster than attempts end
@@ -94,9 +89,15 @@ func (w *window) adjust(r room, waiting bool, weight float64) {
 		w.limit = max(w.limit, open)
 	}
 	// A backlog that takes long to drain would otherwise leave a limit at which the cluster stands partly idle.
-	w.least = int(weight * max(float64(w.floor), prompt))
+	w.least = int(weight * max(float64(w.floor), w.promptAtOnce()))
 	w.limit = max(w.limit, w.least)
 }
+
+// promptAtOnce returns how many are in flight if they are prompt at full speed, by Little's law.
+func (w *window) promptAtOnce() float64 { return w.capacity * float64(w.prompt) / float64(interval) }
+
+// open returns the least limit without congestion.
+func (w *window) open() int { return max(w.rest, int(hiccup*w.promptAtOnce())) }
 
 // narrowest reports whether congestion has brought the limit, and those in flight, as low as they go.
 func (w *window) narrowest() bool { return w.congested > 0 && max(w.limit, w.flying) <= w.least }

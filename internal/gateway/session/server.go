@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
@@ -217,9 +218,19 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener, drain time.
 	}
 }
 
+// A wave of so many logins in so short a time, as when another gateway has died, comes with its sessions' load.
+const waveLogins, waveTime = 8, 20 * time.Millisecond
+
 func (srv *Server) accept(listener net.Listener) {
-	for {
+	var waveBegan time.Time
+	for n := 1; ; n++ {
 		conn, err := listener.Accept()
+		if n%waveLogins == 0 {
+			if time.Since(waveBegan) < waveTime {
+				cores.Brace()
+			}
+			waveBegan = time.Now()
+		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return

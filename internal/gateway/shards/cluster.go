@@ -21,6 +21,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -64,8 +65,8 @@ type Cluster struct {
 	// peers is by shard. It only grows, under mu.
 	peers atomic.Pointer[[]*peer]
 	// unserved counts pulses, so that time for which the gateway was paused does not count.
-	unserved   atomic.Int64
-	straggling atomic.Bool
+	unserved             atomic.Int64
+	spanning, straggling atomic.Bool
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -106,12 +107,27 @@ func (c *Cluster) Run(ctx context.Context) {
 		changed := c.topology.Changed()
 		c.Grow(c.topology.Current().Settled())
 		c.closeLinks(c.deposed)
+		c.spanning.Store(c.spanMachines())
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
 	c.closeLinks(func(int, *Link) bool { return true })
+}
+
+// SpanMachines reports whether the primaries are on more than one.
+func (c *Cluster) SpanMachines() bool { return c.spanning.Load() }
+
+func (c *Cluster) spanMachines() bool {
+	machines := map[placement.Site]bool{}
+	for shard := range c.Count() {
+		if addr, _, ok := c.topology.Primary(shard); ok {
+			_, plain := link.SplitNamed(addr)
+			machines[placement.SiteOf(plain, "")] = true
+		}
+	}
+	return len(machines) > 1
 }
 
 func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {

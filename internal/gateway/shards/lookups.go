@@ -13,6 +13,13 @@ import (
 // lookupRetry is the pause after a batch that got no answer.
 const lookupRetry = 50 * time.Millisecond
 
+// gather returns the pause after a batch of so many questions. A batch costs each shard about a millisecond whatever
+// its size, so a dead gateway's clients would otherwise keep a processor busy on every one. See journal/kills.md.
+func gather(questions int) time.Duration {
+	const each, most = 2 * time.Millisecond, 5 * time.Millisecond
+	return min(time.Duration(questions-1)*each, most)
+}
+
 // question is one id on its way to every shard.
 type question struct {
 	ctx   context.Context
@@ -51,6 +58,7 @@ func (l *lookupQueue) serve() {
 			l.putBack(unanswered)
 			time.Sleep(lookupRetry)
 		}
+		time.Sleep(gather(len(batch)))
 	}
 }
 

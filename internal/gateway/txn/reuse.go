@@ -22,6 +22,15 @@ func (u *reuse) take() *Run {
 	return r
 }
 
+// takeBack undoes the last take, for a Run that was never sent.
+func (u *reuse) takeBack(r *Run) {
+	if u.latest == r {
+		u.latest, u.count = r.earlier, u.count-1
+		*r = Run{}
+		spareRuns.Put(r)
+	}
+}
+
 // giveBack follows a commit. A Run that is still being read may look at the commit, and so at any other.
 func (u *reuse) giveBack() {
 	latest, listed := u.latest, u.count <= maxReused

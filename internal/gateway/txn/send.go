@@ -2,11 +2,13 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/meta/topology"
@@ -37,6 +39,9 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	}
 	if err == nil && !t.Started() && r.core.Runs() {
 		err = t.open(r)
+	}
+	if errors.Is(err, admit.ErrCongested) {
+		t.reuse.takeBack(r)
 	}
 	if err != nil {
 		return nil, t.fail(err)

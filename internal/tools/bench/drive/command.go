@@ -25,7 +25,7 @@ type Options struct {
 	Dir                       string
 	ServerPIDs, GatewayPIDs   []int
 	Sessions, Threads         int
-	Rate                      float64
+	Rate, WarmupRate          float64
 	Search, Reload, Quiet     bool
 	Duration, Warmup, Timeout time.Duration
 	Step                      string
@@ -63,6 +63,7 @@ func Command(name, short string, sessions int, scenario Scenario) *cobra.Command
 	f.BoolVar(&o.Search, "search", false, "find the highest rate with p99 within 50 ms, starting from --rate if given")
 	f.DurationVar(&o.Duration, "duration", 30*time.Second, "measured time of a run, in whole seconds")
 	f.DurationVar(&o.Warmup, "warmup", 3*time.Second, "unmeasured time before it")
+	f.Float64Var(&o.WarmupRate, "warmup-rate", 0, "statements a second to offer in the first half of an open loop's warm-up (default: --rate)")
 	f.DurationVar(&o.Timeout, "timeout", 15*time.Second, "when a transaction is abandoned")
 	f.StringVar(&o.Step, "step", stepAll, "prepare (load the data, or undo earlier runs), run (on data just prepared), or all")
 	f.BoolVar(&o.Reload, "reload", false, "load the data anew even if it is there")
@@ -87,6 +88,8 @@ func (o *Options) validate() error {
 		return errors.New("--duration is a whole number of seconds, from 1s to 24h")
 	case !(o.Rate >= 0 && o.Rate <= 1e8) || o.Warmup < 0 || o.Timeout <= 0 || o.Threads < 1:
 		return errors.New("--rate, --warmup, --timeout or --threads is out of range")
+	case !(o.WarmupRate >= 0 && o.WarmupRate <= 1e8):
+		return errors.New("--warmup-rate is out of range")
 	case o.Process < 0 || o.Process >= o.Processes || o.Processes > maxProcesses:
 		return fmt.Errorf("--process counts from 0 and is below --processes, which is at most %d", maxProcesses)
 	case o.Sessions < o.Processes:

@@ -1,0 +1,44 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestSessionsThatShareABadShardAreFreedForTheOthers(t *testing.T) {
+	withShards(t, func(t *testing.T, bad, sound *shard) {
+		bad.processors, bad.service = true, 10*bad.service
+		bad.after(4*time.Second, func() { sound.took = nil })
+		bad.loopOver(1000, 20*time.Second, func(random *rand.Rand) *shard {
+			bad.sleep(time.Millisecond)
+			return []*shard{bad, sound}[random.IntN(2)]
+		})
+		// It can serve 4,000 a second, and the bad one 400.
+		if rate := len(sound.took) / 16; rate < 2000 || sound.refused > 0 {
+			t.Errorf("the sound shard served %d a second, and refused %d", rate, sound.refused)
+		}
+	})
+}
+
+func TestAClosedLoopWaitsForAHotShard(t *testing.T) {
+	withShards(t, func(t *testing.T, hot, other *shard) {
+		hot.processors = true
+		hot.loopOver(1000, 8*time.Second, func(random *rand.Rand) *shard { return []*shard{hot, hot, other}[random.IntN(3)] })
+		if hot.refused > 0 {
+			t.Errorf("%d were refused", hot.refused)
+		}
+	})
+}
+
+func TestAClosedLoopWaitsForABadShardThatIsAllItUses(t *testing.T) {
+	withShards(t, func(t *testing.T, bad, sound *shard) {
+		bad.processors, bad.service = true, 10*bad.service
+		beside := bad.group()
+		beside.Go(func() { sound.offer(0.5, 12*time.Second) })
+		bad.loopOver(1000, 12*time.Second, func(*rand.Rand) *shard { return bad })
+		if beside.Wait(); bad.refused > 0 {
+			t.Errorf("%d were refused", bad.refused)
+		}
+	})
+}
