@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/tools/bench/drive"
 	"github.com/sluicedb/sluice/internal/tools/bench/helpdesk"
+	"github.com/sluicedb/sluice/internal/tools/bench/machine"
 	"github.com/sluicedb/sluice/internal/tools/bench/micro"
 	"github.com/sluicedb/sluice/internal/tools/bench/pellbrook"
 	"github.com/sluicedb/sluice/internal/tools/bench/pressure"
@@ -19,7 +20,7 @@ import (
 // Command returns `sluice bench`.
 func Command() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Run a checked benchmark against Sluice, Citus or PostgreSQL"}
-	cmd.AddCommand(pellbrook.Command(), helpdesk.Command(), drive.MergeCommand())
+	cmd.AddCommand(pellbrook.Command(), helpdesk.Command(), drive.MergeCommand(), machine.RecordCommand())
 	cmd.AddCommand(micro.Commands()...)
 	cmd.AddCommand(pressure.Commands()...)
 	return cmd

@@ -21,6 +21,8 @@ type Report struct {
 	Layout
 	Seed     uint64 `json:"seed"`
 	Sessions int    `json:"sessions"`
+	// Start is the Unix time at which the measured time began. Earlier releases' reports lack it.
+	Start float64 `json:"start,omitempty"`
 	// Offered is statements a second over all processes, or 0 for a closed loop.
 	Offered float64 `json:"offered"`
 	// Includes lists which of the run's Processes are counted here.
@@ -76,7 +78,7 @@ func (r *run) report(rate float64, usage Usage) *Report {
 	report := &Report{
 		Format: reportFormat, Scenario: r.options.Scenario, Layout: *r.env.Layout, Seed: r.env.Seed, Sessions: r.options.Sessions,
 		Offered: rate, Includes: []int{r.env.Process}, Processes: r.env.Processes, Findings: r.env.findings, Usage: usage, Kinds: r.kinds,
-		Trace: r.env.trace,
+		Trace: r.env.trace, Start: float64(r.env.Start.UnixMilli()) / 1000,
 	}
 	for i := range r.seconds {
 		s := &r.seconds[i]
