@@ -20,7 +20,7 @@ import (
 // Command returns `sluice bench`.
 func Command() *cobra.Command {
 	cmd := &cobra.Command{Use: "bench", Short: "Run a checked benchmark against Sluice, Citus or PostgreSQL"}
-	cmd.AddCommand(pellbrook.Command(), helpdesk.Command(), drive.MergeCommand(), machine.RecordCommand())
+	cmd.AddCommand(pellbrook.Command(), helpdesk.Command(), drive.MergeCommand(), machine.RecordCommand(), machine.ReportCommand())
 	cmd.AddCommand(micro.Commands()...)
 	cmd.AddCommand(pressure.Commands()...)
 	return cmd

@@ -37,9 +37,7 @@ func scrape(ctx context.Context, addr string) map[string]float64 {
 func metricsSince(now, before map[string]float64) map[string]float64 {
 	changes := map[string]float64{}
 	for series, value := range now {
-		name, _, _ := strings.Cut(series, "{")
-		isCounter := strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_sum") || strings.HasSuffix(name, "_count")
-		if isCounter && value >= before[series] { // it is less if the node has restarted
+		if isCounter(series) && value >= before[series] { // it is less if the node has restarted
 			value -= before[series]
 		}
 		if value != 0 {
@@ -47,4 +45,9 @@ func metricsSince(now, before map[string]float64) map[string]float64 {
 		}
 	}
 	return changes
+}
+
+func isCounter(series string) bool {
+	name, _, _ := strings.Cut(series, "{")
+	return strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_sum") || strings.HasSuffix(name, "_count")
 }

@@ -108,7 +108,7 @@ func (ps processes) owners() map[int]Owner {
 		switch owner.Role {
 		case gateway, meta:
 		case "shard":
-			owner.Role, owner.Part = primary, p.part()
+			owner.Role, owner.Part, owner.Shard = primary, p.part(), node.flag("--shard")
 			if replaying[nodes[pid]] {
 				owner.Role = standby
 			}

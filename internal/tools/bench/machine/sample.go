@@ -62,6 +62,8 @@ type Group struct {
 type Owner struct {
 	// Node is a node's name, or empty for a process that is not Sluice's.
 	Node string `json:"node,omitempty"`
+	// Shard is a member's number.
+	Shard string `json:"shard,omitempty"`
 	// Role is gateway, meta, primary, standby, client or other.
 	Role string `json:"role"`
 	// Part tells a member's processes apart, and names other programs.
