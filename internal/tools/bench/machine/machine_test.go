@@ -59,6 +59,18 @@ func TestEverySecondIsChargedOnce(t *testing.T) {
 	}
 }
 
+func TestStoppedPostgreSQLIsNotChargedAgain(t *testing.T) {
+	before := processes{
+		10: running(1, "sluice", "sluice shard --name a", 5, 0),
+		11: running(10, "postgres", "/bin/postgres -D data", 1, 100),
+		12: running(11, "postgres", "postgres: app sluice [local]", 7, 0),
+	}
+	now := processes{10: running(1, "sluice", "sluice shard --name a", 6, 1+100+7)}
+	if groups := now.since(before); len(groups) != 1 || groups[0].cpu() != 1 {
+		t.Errorf("got %+v, want the node's own second", groups)
+	}
+}
+
 func TestRecordsThisMachine(t *testing.T) {
 	var scrapes atomic.Int64
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -62,10 +62,16 @@ func readProcesses(fs procfs.FS) (processes, error) {
 func (ps processes) since(before processes) []Group {
 	// A parent is credited with the whole life of a child that ends, of which the samples so far have a part.
 	counted := map[int]Use{}
+	ended := func(pid int) bool { return ps[pid].began != before[pid].began }
 	for pid, old := range before {
-		if now, lives := ps[pid]; !lives || now.began != old.began {
-			counted[old.parent] = counted[old.parent].plus(old.own, 1).plus(old.reaped, 1)
+		if !ended(pid) {
+			continue
 		}
+		heir := old.parent
+		for i := 0; ended(heir) && i < len(before); i++ {
+			heir = before[heir].parent
+		}
+		counted[heir] = counted[heir].plus(old.own, 1).plus(old.reaped, 1)
 	}
 	owners := ps.owners()
 	groups := map[Owner]Group{}
