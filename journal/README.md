@@ -103,6 +103,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [gaps](gaps.md) | Which SQL outside the main job was slow, and which still is? |
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [full-size](full-size.md) | What bounds Pellbrook's run on separate machines? |
+| | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and how far is the limit? |
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |

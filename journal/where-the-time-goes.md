@@ -1,5 +1,7 @@
 # Where does the time go at full size?
 
+**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could.
+
 ## The questions
 
 One machine cannot answer these. There a round trip takes microseconds, links need no TLS, and the hottest rows get an eighth of their load.
@@ -8,3 +10,139 @@ One machine cannot answer these. There a round trip takes microseconds, links ne
 2. What is the highest rate that holds, and at what rate does the cluster saturate?
 3. What do the two kills cost, and why?
 4. Which transactions and machines are last, and why?
+5. Admission was changed while these were measured. Does it still collapse?
+
+## The table
+
+64 shards of 3, 12 gateways, 20,000 sessions, 200 million rows, four exports and 160 server cores, on 961b8715. Each column is one run. Every answer and invariant checked out in all. A refused or abandoned transaction is infinitely late: "never". Pairs are the members' machines and the gateways'.
+
+| | **The main job** | Below the collapse | [The loop taken as open](variants/open-loop-or-no-nests.patch) |
+| --- | --- | --- | --- |
+| Offered, and for how long | 150,000/s, 10 min, two kills | 100,000/s, 45 s | 150,000/s, 50 s |
+| Goodput | **58,400** | 86,100 | 103,300 |
+| Time for the job's 90 million statements at that rate; [the limit](#the-limit) is 300 s | **1,540 s, 5.1 times the limit** | 1,050 s, 3.5 | 870 s, 2.9 |
+| Refused, abandoned | 2.6%, 59% | 12%, 0.04% | 28%, 0.04% |
+| Exports that kept their pace | 3 of 4 | 3 | 2 |
+| **Requests**, ms | | | |
+| Single-shard: typical, slowest 1% | never, never | 70, never | 141, never |
+| Multi-shard | never, never | 274, never | 623, never |
+| All that were admitted, at the worst client | 39, 6,400 | 72, 870 | 114, 1,560 |
+| A bare round trip | 5.6, 55 | 5.8, 47 | about 7, 45 |
+| **The machines' time**, % | | | |
+| Busy | 57, 49 | 67, 55 | 73, 63 |
+| … computing | 26, 18 | 30, 19 | 37, 26 |
+| … sending and receiving | 31, 31 with the next two rows | 13, 28 | 36, 36 with the next two rows |
+| … driving the disk | | 5, 0 | |
+| … local sockets, switching, memory and the kernel's rest | | 19, 8 | |
+| Waiting for the host, which stole the time | 17, 17 | 13, 16 | 11, 13 |
+| Waiting for the disk | 3, 0 | 3, 0 | 2, 0 |
+| Idle, waiting for work | 23, 33 | 17, 29 | 14, 24 |
+| **What transactions waited for**: mean ms, single-shard and multi-shard | | | |
+| Admission | **273, 559** | 8, 20 | 13, 29 |
+| Links, and their client | 48, 213 | 38, 157 | 43, 213 |
+| Backends, and the queue for them | 48, 105 | 24, 45 | 34, 75 |
+| Rows, and other commits | 7, 115 | 3, 97 | 5, 123 |
+| Ticks and confirmations | 13, 21 | 15, 26 | 14, 23 |
+| Epochs, prepares, commits and durability | 5, 74 | 5, 53 | 5, 66 |
+| Failovers, and the gateway | 8, 26 | 6, 14 | 7, 18 |
+| **The last machines**: the median member's, the 90th percentile, the last | | | |
+| Time stolen, % | 14, 30, 43 | 6, 34, 36 | 6, 24, 31 |
+| Threads ready with no processor, on 8 cores | 11, 21, 25 | 16, 24, 28 | 20, 31, 32 |
+| Share of all waits for shards, %; even is 7 | 6, 14, 21 | 6, 10, 24 | 6, 14, 14 |
+| Why the last was last | A slower machine | More work: it took over a shard, with too few backends | Slower machines |
+
+The load is an open loop, so all machines end it together, and the division covers the whole run. In the first and last column "computing" is user time. The middle one is divided by a profile. The other phases:
+
+| Phase, s | Half | 90% | Last | Why |
+| --- | --- | --- | --- | --- |
+| Members' machines ready, from the first start | 37 | 57 | 57 | Waiting for others: half got the command 23 to 39 s late. The first three took 7 s. |
+| Loading and indexing | 205 | 205 | 205 | Each `COPY` commits on all shards. Members were 55% idle, so their processors would allow about a third of the time. |
+| The clients' closing checks, after the ten minutes | 21 | 41 | 41 | More work: one client checks the whole database. |
+
+## The limit
+
+**About 300,000 statements/s**, bound by processors. The hosts left 138 of the 160 cores. A statement needs 218 µs in the [skeleton](roofline.md), which was timed on another machine. The servers must send 3.1 packets for it unless they share them: 1.1 to its client, and a request and an answer between gateway and shard. A packet cost 77 µs here outside Sluice and PostgreSQL, which is 36 cores for 464,000 a second. That makes 457 µs. The disks wrote 40 MB/s each, and 97 during the load, so they do not bind.
+
+**The limit of the multi-shard p99 is over 50 ms.** One checkout in forty makes 40 round trips in a row before its commit. At 20,000/s nine bare round trips in ten took over 1.2 ms, and the mean was 5.3. So judge the 50 ms on one machine, and the goodput here.
+
+## From idle to saturation
+
+| Offered | Goodput | Single-shard p50, p99, ms | Multi-shard | Cores of Sluice and PostgreSQL |
+| --- | --- | --- | --- | --- |
+| 2,000, with no exports | 2,010 | 11, 133 | 51, 479 | 11 |
+| 20,000 | 20,020 | 20, 291 | 68, 705 | 32 |
+| 50,000, with two kills | 48,100 | 40, never | 158, never | |
+| 100,000 | 86,100 | 70, never | 274, never | 73 |
+| 150,000, for 50 s | 61,900 | never | never | 64 |
+| 150,000, with the loop taken as open | 103,300 | 141, never | 623, never | 80 |
+| The same, with additive balances | 102,400 | 154, never | 565, never | 80 |
+
+The highest rate with nothing refused was 20,000. The first row had the patched gateways and half of the machines without nests.
+
+| At 86,100/s | Cores | µs a statement | Wake-ups | In its profile |
+| --- | --- | --- | --- | --- |
+| Primaries' backends, 185 for each | 26.3 | 305 | 2.4 | Running plans 23%, starting them 12%, commits 11%, their sockets 11%, planning 8% |
+| Primaries' nodes | 20.8 | 242 | 1.7 | System calls 35%, the core 17%, the page guard 7%, sending WAL 6% |
+| Gateways | 12.7 | 148 | 0.5 | System calls 24%; the rest is spread thinly |
+| Standbys' nodes | 5.7 | 66 | 1.1 | Relaying WAL 26%, Go's scheduler 21%, the page guard 15% |
+| Receivers and replay | 4.5 | 53 | 0.7 | `fdatasync` is 41% of the receivers |
+| Standbys' spare backends, 4,450 in all | 1.6 | 19 | 0.3 | Planning 39%. They cost as much at 20,000/s. |
+| Meta nodes | 0.4 | 5 | 0.1 | Too little to matter |
+| The machines' tunnels, agents and kernel threads | 35.9 | 418 | 8.4 | |
+
+## The two kills
+
+| | In the main job | At 50,000/s |
+| --- | --- | --- |
+| A gateway: goodput in thousands, from the second before | 55, 30, 40, 48, 61 | 49, 43, 53 |
+| A primary: until the next one served | 1.46 s | 1.14 s |
+| … noticing and electing, promotion, barrier, start | 0.38, 0.39, 0.19, 0.38 | 0.49, 0.29, 0.26, 0.06 |
+| … goodput | No dip shows | 52, 45, 43, 48 |
+
+The gateway's 1,667 sessions log in again and look up their outcomes. At 50,000/s that took the clients two seconds of processor time, and doubled the median for one second. I did not find why the dip is deeper under overload.
+
+**Sluice's own moves cost more than the kills.** 61 other primaries changed during the ten minutes and their warm-up, and exports restarted 48 times. Members decided 29 times to leave for a quicker one, and 34 times to even the spread, which can undo the former. In the middle column one such move took 5.5 s. The new primary's machine was full, so its pool grew by seven backends a second, from 21 processes where the old one had 239. That shard alone had a seventh of all waits for shards.
+
+## The three changes that would gain most
+
+1. **Keep a few congested shards from holding all sessions: +67 to 77%, measured.** In the main job 15,500 of the 20,000 sessions were inside the gateways, two thirds of that time at a gate. Clients that are in arrears come straight back, so the gate takes them for a closed loop, and lets them wait for seconds. With the patch, the wait for admission fell from 273 to 13 ms. The patch is no fix, since it would refuse real closed loops.
+2. **Send and wake less for each statement: up to about a third, estimated.** Hardly anything is shared at this shape. The servers send 5.4 packets a statement against 3.1, which is worth 177 of its 1,263 µs. An epoch carries 1.8 records, the disks flush 27,000 times a second, and a lane's batch has 2.3 reads. The durable path takes about 140 µs, and half of that may go. The line through 20,000 and 86,100 meets zero load at 19 cores, which is 220 µs.
+3. **Take load off slow machines, and keep it off: up to a fifth, estimated.** At saturation the best members' machines idled 20 to 24%, and the three that lost most time had 41% of the waits. In the ten minutes, the one that lost 43% of its time still led 3.9 shards against a mean of 4.6. A move must first become cheap. The oracle should move too: on a machine that lost 43%, ticks and confirmations were 32 of a single-shard transaction's 62 ms, against 8 of 30.
+
+The hottest sellers come next. They are a quarter of the multi-shard mean, and about 20 checkouts a second wait until their clients give up. Additive balances cut the wait for rows from 122 to 23 ms, but raised the single-shard wait for other commits from 4 to 22.
+
+## Wrong guesses
+
+- **That nests cause the idle time.** Machines idled 17% while 16 threads were ready. So half of them ran [without nests](variants/open-loop-or-no-nests.patch) at 80,000/s, and then the other half. The medians with and without were 20.4 and 20.0% idle, and 12.9 and 12.5 threads ready. The stolen time decides both.
+- **That better machines could be picked.** The first set lost 19% of its members' time, and served 78,400 of 100,000. I tested 50 machines and kept 34. Minutes later those lost as much, since the hosts' other work moves.
+
+## Not explained, and not measured
+
+- In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
+- Gateways' memory was not recorded, and 80 cores were not tried: Sluice and PostgreSQL alone fill them at 103,000/s.
+- [Earlier machines](full-size.md#the-second-series) served 141,600 for ten minutes. The old build did not run on these, so a regression is not ruled out.
+
+## Method
+
+Virtual machines with AMD EPYC cores, which talk through tunnels in user space: 14 of 8 cores for the members, and 12 of 4 for the gateways, three of them with a meta node. The clients had eight more of 4. PostgreSQL 15.18 with huge pages, TLS between nodes and none to clients, and `--max-backends 256 --shared-buffers 768MB --max-wal-mb 768 --pg-setting wal_compression=lz4`. Each members' machine needs 20 GB of disk.
+
+`test/fullsize/machine` says which variables describe the cluster. On every machine:
+
+```sh
+machine start
+PROFILE=20 WARMUP=20 machine run below 100000 45
+KILL_GATEWAY=200 KILL_PRIMARY=400 machine run main 150000 600
+```
+
+Then gather each run's directories into one, and there:
+
+```sh
+gunzip *.json.gz && sluice bench merge *.json --json run
+sluice bench machines run *.jsonl.gz
+zcat MEMBERS_HOSTS.stacks.gz | test/fullsize/divide
+go tool pprof -top gateway-*.pprof
+```
+
+That takes about 20 minutes. `machine start` brings killed nodes back.
+
+A process's time includes what the host stole while it ran, so the cores by role add up to more than the machines' busy time. The profile's shares are scaled to the latter. It does not show the machines' agent, whose time I count as sending because it follows the traffic. The recorder takes one core in all. In the runs with kills it charged a stopped PostgreSQL's time twice, which is mended, so they have no figures by role.

@@ -13,6 +13,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
 | [far-epochs](far-epochs.patch), four variants in turn | ed59babb | [epochs](../epochs.md#on-a-slow-network) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
+| [open-loop-or-no-nests](open-loop-or-no-nests.patch), with `ALWAYS_OPEN=1` or `NO_NESTS=1` | 961b8715 | [where-the-time-goes](../where-the-time-goes.md) |
 | [no-outcome-rows](no-outcome-rows.patch) | e21a1ec | [commit](../commit.md) |
 | [prepare-with-statements](prepare-with-statements.patch) | 949a3d8 | [commit](../commit.md) |
 | [link-writes-each-frame](link-writes-each-frame.patch), [normal-scheduling](normal-scheduling.patch), [standard-sockets](standard-sockets.patch) | da2364b | [wake-ups](../wake-ups.md) |
