@@ -47,7 +47,7 @@ At [full size](full-size.md#what-bounds-it) the slowest machine bounded the clus
 | Move from any full machine to one with room | A hot shard's load follows it, and the building of an index would be ended on whichever machine finishes last. |
 | **Move from a full machine, and only to a clearly stronger one** | Chosen. Load gives the occasion, and only hardware the reason. |
 
-Power is the number of processors, times how fast the best of seven tries sorts 2,048 numbers, less the share that the host steals. The even spread counts a moved primary where it was, so the two plans cannot undo each other. Nor does it hand a loaded primary to a weaker machine that is busier.
+Power is the number of processors, times how fast the best of seven tries sorts 2,048 numbers, less the share that the host steals. The even spread [leaves a relieved machine out](#keeping-a-machine-spared), so the two plans cannot undo each other. Nor does it hand a loaded primary to a weaker machine that is busier.
 
 One run on 16 shards at 35,000 statements/s, where one of four machines had five of its eight cores, and soon lost time to its host too:
 
@@ -61,4 +61,23 @@ Nothing was refused around the first move. Each took 22 s from the decision, wit
 
 **My wrong guess** was that a fifth more power shows other hardware. At full size, five primaries moved in ten minutes on ratios of 1.20 to 1.26. Two machines that had just been given one then counted as weak themselves: their power had fallen from 78,000 to 60,000, and from 74,000 to 67,000. Each move ended all four exports. So the ratio is now 1.4, and the test's machines lose power as they fill. One more move came during the bulk load, at 210 transactions a second, so the least rate is now 1,000 and not 100.
 
-In the next ten-minute run only one machine was named, at 37,000 to 43,000. Its primaries stayed all the same. Without `set_additive` checkouts wait 15 s for the hottest sellers, and those pass for long writers. That is not mended. So the gain is shown only in the run on 16 shards.
+In the next ten-minute run only one machine was named, at 37,000 to 43,000. Its primaries stayed all the same. Without `set_additive` checkouts wait 15 s for the hottest sellers, and those passed for long writers. Now only DDL counts, and a statement that has run that long and waits for no lock. So the gain is shown only in the run on 16 shards.
+
+## Keeping a machine spared
+
+Ten minutes of overload at full size, with no relief in the build, moved 61 primaries and ended exports 48 times. The logs had 29 decisions to leave for a much quicker member, and 34 to even the spread again. A member that had stepped down took no primary for a while, but the other shards' members on its machine did.
+
+| Who remembers | Verdict |
+| --- | --- |
+| The planner, by shard: a moved primary counts where it was | The first form. It forgot at shard 0's failover, could not move shard 0, and knew nothing of moves for slowness. |
+| Nobody: weigh the spread by power | Reasoned only. A relieved machine looks stronger than it did when full, and would get its primaries back. |
+| The meta nodes | Reasoned only. It needs a new stored form, for what may be forgotten at the cost of one move. |
+| **The machine's own members** | Chosen. The survey asks one fixed member on each machine, so a new planner hears of it before its first plan. |
+
+The rest are then evened among themselves, which can take as many moves again. In 15 seeded farms of 64 shards on unequal machines, it took 0 to 19 moves, and there were none in the next 24 minutes.
+
+Six shards ran on three pretended machines, of which one had one core, shared with a spinning process, and the others three. Under 3,600 reads a second one of its two primaries left after about 20 s. The other stayed, being under the least rate, and nothing moved in the next 50 s. This form has not run on separate machines.
+
+## The standby that commits wait for
+
+Nothing was built. Both standbys are fed together every 150 ms, and [the first to answer](replication.md) is the one waited for from then on. A standby that lost 80% of its processor time cost commits nothing.

@@ -1,5 +1,6 @@
 // Package placement decides where primaries belong: spread evenly over machines
-// and zones, and away from a member that is much slower than its standbys.
+// and zones, and away from a member that is much slower than its standbys,
+// or whose machine is too weak for them.
 //
 // Nothing here may flap. A plan has moves only if they make the spread more
 // even, a primary is left at a greater slowness than keeps one from coming, and
@@ -28,6 +29,8 @@ type Shard struct {
 	// Able lists the other members that could take over.
 	Able []int
 }
+
+func (s Shard) site() Site { return s.Members[s.Primary] }
 
 // Move makes the member at index To the primary of the shard at index Shard.
 type Move struct{ Shard, To int }

@@ -97,6 +97,8 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodExcuse, n.answerExcuse)
 	link.HandleCall(mux, methodSuccessors, n.answerSuccessors)
 	link.HandleCall(mux, methodMove, n.answerMove)
+	link.HandleCall(mux, methodUsage, n.answerUsage)
+	link.HandleCall(mux, methodRelieve, n.answerRelieve)
 	link.HandleCall(mux, methodOffer, n.answerOffer)
 	link.HandleCall(mux, methodPing, func(_ context.Context, none struct{}) (struct{}, error) { return none, nil })
 	link.HandleCall(mux, methodTrial, n.answerTrial)

@@ -68,6 +68,7 @@ type node struct {
 	upkeep    upkeep
 	renewal   renewal
 	parenting parenting
+	meter     placement.Meter
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
 	// pagePausedUntil is on the clock of alarm.Now, for each member.

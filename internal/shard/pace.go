@@ -106,6 +106,7 @@ func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) 
 		"network", own.Network, "disk", own.Disk, "its_network", theirs.Network, "its_disk", theirs.Disk)
 	// There is no checkpoint first, which on a slow disk would stop all commits.
 	n.awaitLongTransactions(ctx, slowPatience)
+	n.spareOwnMachine(ctx)
 	n.setBack(placement.AfterSlowness)
 	// Unlike a Yield, this keeps a member whose log ends beyond the others' out of the election.
 	n.handle(election.StepDown{To: to})
@@ -172,10 +173,10 @@ func (n *node) onDisk(ctx context.Context, try func() error) error {
 }
 
 // askEach asks all at once, and leaves out the members that fail or take over a second.
-func askEach[T any](ctx context.Context, members []int, ask func(context.Context, int) (T, error)) map[int]T {
+func askEach[M comparable, T any](ctx context.Context, members []M, ask func(context.Context, M) (T, error)) map[M]T {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	answers := map[int]T{}
+	answers := map[M]T{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, i := range members {

@@ -19,6 +19,7 @@ type service interface {
 	Register(*link.Mux)
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
+	Transactions() uint64
 	Hush() (resume func())
 	StopSorts(pids []int) bool
 	StopWriters(room.Verdict)

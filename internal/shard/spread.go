@@ -16,8 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/election"
 )
 
-// The primary of shard 0 spreads all primaries, so that no two plans cross. It keeps
-// no plan from one round to the next, and asks nobody while the topology shows them even.
+// The primary of shard 0 spreads all primaries, so that no two plans cross. It keeps no plan from one round to the next.
 const (
 	methodSuccessors = "member.successors"
 	methodMove       = "member.move"
@@ -41,22 +40,34 @@ func (n *node) spread(ctx context.Context) {
 	var even int64
 	// unevenSince is zero while the spread is even, or this member does not plan.
 	var unevenSince time.Duration
+	var relief placement.Relief
+	var surveyedAt time.Duration
 	for rest(ctx, spreadInterval) {
+		if status, _ := n.current(); !status.Serving {
+			unevenSince, surveyedAt, relief = 0, 0, placement.Relief{}
+			continue
+		}
+		if now := alarm.Now(); surveyedAt == 0 || now >= surveyedAt+surveyInterval {
+			surveyedAt = now
+			n.relieve(ctx, &relief)
+		}
 		layout := n.topology.Current()
-		if status, _ := n.current(); !status.Serving || layout.Revision == even {
-			unevenSince = 0
+		if layout.Revision == even {
 			continue
 		}
 		shards, addrs := servedShards(layout)
 		if placement.Even(shards) {
-			even, unevenSince = layout.Revision, 0
+			even = layout.Revision
+		}
+		if relief.Restrict(shards); layout.Revision == even || placement.Even(shards) {
+			unevenSince = 0
 			continue
 		}
 		unevenSince = cmp.Or(unevenSince, alarm.Now())
 		n.askSuccessors(ctx, shards, addrs)
 		// Moves that only make do without some member would be undone when that is back.
 		if moves := placement.Plan(shards); placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience {
-			n.makeMoves(ctx, placement.FirstRound(shards, moves), addrs)
+			n.makeMoves(ctx, methodMove, placement.FirstRound(shards, moves), addrs)
 		}
 	}
 }
@@ -98,11 +109,11 @@ func (n *node) askSuccessors(ctx context.Context, shards []placement.Shard, addr
 }
 
 // makeMoves returns when all have ended.
-func (n *node) makeMoves(ctx context.Context, moves []placement.Move, addrs []string) {
+func (n *node) makeMoves(ctx context.Context, method string, moves []placement.Move, addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, switchTime)
 	defer cancel()
 	makeMove := func(move placement.Move) {
-		if err := n.dialer.Call(ctx, addrs[move.Shard], methodMove, move.To, &struct{}{}); err != nil {
+		if err := n.dialer.Call(ctx, addrs[move.Shard], method, move.To, &struct{}{}); err != nil {
 			slog.Info("a primary was not moved", "addr", addrs[move.Shard], "error", err)
 		}
 	}
@@ -139,27 +150,35 @@ func (n *node) answerSuccessors(ctx context.Context, _ struct{}) (able []int, _ 
 	return able, nil
 }
 
-func (n *node) answerMove(ctx context.Context, to int) (none struct{}, err error) {
+func (n *node) answerMove(ctx context.Context, to int) (none struct{}, _ error) {
+	return none, n.moveTo(ctx, to, exportPatience, func() error { return nil })
+}
+
+// moveTo waits for long transactions and hands over to a standby, unless there is an objection at the last moment.
+func (n *node) moveTo(ctx context.Context, to int, patience time.Duration, objection func() error) error {
 	if !n.canYield(to) {
-		return none, errors.New("the member cannot take over")
+		return errors.New("the member cannot take over")
 	}
 	// A checkpoint may take long, and should not use up a pause between exports.
 	if err := n.postgres.Checkpoint(ctx); err != nil {
-		return none, err
+		return err
 	}
-	n.awaitLongTransactions(ctx, exportPatience)
-	if able, _ := n.answerSuccessors(ctx, none); !slices.Contains(able, to) {
-		return none, errors.New("the member can no longer take over")
+	n.awaitLongTransactions(ctx, patience)
+	if err := objection(); err != nil {
+		return err
+	}
+	if able, _ := n.answerSuccessors(ctx, struct{}{}); !slices.Contains(able, to) {
+		return errors.New("the member can no longer take over")
 	}
 	slog.Info("handing over, to spread the primaries", "successor", n.peer(to).Name)
 	if _, err := n.yield(ctx, to); err != nil {
-		return none, err
+		return err
 	}
 	// A plan that missed this shard would be made for the wrong counts.
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	_, err = n.await(ctx, func(s election.Status) bool { return s.Serving || s.Task == election.Follow && s.CaughtUp })
-	return none, err
+	_, err := n.await(ctx, func(s election.Status) bool { return s.Serving || s.Task == election.Follow && s.CaughtUp })
+	return err
 }
 
 func (n *node) pin() {

@@ -96,9 +96,12 @@ func (s *Server) HasTransactionOlderThan(ctx context.Context, age time.Duration)
 	return s.hasOldTransaction(ctx, age, "true")
 }
 
-// HasWriterOlderThan is HasTransactionOlderThan for those that lock a table for more than reading.
+// HasWriterOlderThan is HasTransactionOlderThan for those that change the schema, or have been at work on one statement that long and write.
+// It leaves out those that are old only because they wait, for a row here or elsewhere.
 func (s *Server) HasWriterOlderThan(ctx context.Context, age time.Duration) (bool, error) {
-	return s.hasOldTransaction(ctx, age, "pid IN (SELECT pid FROM pg_locks WHERE locktype = 'relation' AND mode <> 'AccessShareLock')")
+	return s.hasOldTransaction(ctx, age, fmt.Sprintf(`pid IN (SELECT pid FROM pg_locks WHERE locktype = 'relation' AND mode <> 'AccessShareLock'
+		AND (mode NOT IN ('RowShareLock', 'RowExclusiveLock')
+			OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Lock' AND query_start < now() - interval '%d ms'))`, age.Milliseconds()))
 }
 
 func (s *Server) hasOldTransaction(ctx context.Context, age time.Duration, condition string) (bool, error) {

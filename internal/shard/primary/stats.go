@@ -41,6 +41,17 @@ func (s *Service) Stats() Stats {
 	return stats
 }
 
+// Transactions returns about how many the serving term has run.
+func (s *Service) Transactions() uint64 {
+	t := s.serving.Load()
+	if t == nil {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lanes.reads + t.core.Counts.Imports + t.core.Counts.Commits + t.core.Counts.Prepares
+}
+
 // Describe implements prometheus.Collector.
 func (s *Service) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, out) }
 
