@@ -14,6 +14,7 @@ const tickSlack = 2 * time.Second
 //
 // A clock that jumps can pass a moment more than once. The ticks tell whether it showed that moment, or only leapt over it.
 // If it showed it twice, the time counts that agrees best with the clock as it last was.
+// If it showed it once, and the cluster seems to have been down at that moment too, nothing tells which is meant.
 func (d Dir) Find(moment time.Time) (Point, error) {
 	latest, noLatest := d.Latest()
 	points, err := d.pointsAround(moment)
@@ -41,6 +42,9 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 		return Point{}, fmt.Errorf("the points between %s and %s are missing from %s, or damaged", Stamp(lost.from.Time), Stamp(lost.to.Time), d.path(pointsDir))
 	case s.best == nil, !s.showed(*s.best) && moment.Before(s.first.Time) && !s.last.Time.Before(s.first.Time):
 		return Point{}, fmt.Errorf("the archive has no point at or before %s: the first in %s is at %s", Stamp(moment), d.path(pointsDir), Stamp(s.first.Time))
+	case s.down != nil && s.showed(*s.best) && !s.best.from.Time.Equal(moment):
+		return Point{}, fmt.Errorf("a clock has jumped, so %s can mean two points: give %s for the one when the clock showed that time, or %s for the last before the cluster stopped",
+			Stamp(moment), Stamp(s.best.from.Time), Stamp(s.down.from.Time))
 	case s.best.to == nil && noLatest != nil:
 		return Point{}, noLatest
 	}
@@ -77,6 +81,8 @@ type search struct {
 	best        *step
 	// broken is a step whose lost points may have had the moment.
 	broken *step
+	// down is a step in which the cluster may have been stopped at the moment.
+	down *step
 }
 
 func (s *search) consider(c step) {
@@ -84,6 +90,9 @@ func (s *search) consider(c step) {
 	passes := since >= 0 && (c.to == nil || c.to.Time.After(s.moment) || since == 0 || c.changesEra() && since < c.ran())
 	if c.skipsPoints() && (passes || c.changesEra() && (c.to.Time.After(s.moment) || s.moment.Sub(c.to.Previous) <= c.ran())) {
 		s.broken = &c
+	}
+	if passes && !s.showed(c) && (c.to == nil || c.to.Resumes) {
+		s.down = &c
 	}
 	if passes && (s.best == nil || s.isBetter(c, *s.best)) {
 		s.best = &c

@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,4 +103,27 @@ func TestPointsKeepTheirOrderAfterTheLatestIsLost(t *testing.T) {
 	publish(t, &Publisher{Dir: w.Dir, Span: w.Span}, pointAfter(time.Hour))
 	wantFound(t, w.Dir, 30*time.Minute, 3*time.Minute)
 	wantFound(t, w.Dir, 2*time.Hour, time.Hour)
+}
+
+// A fast clock has shown a moment at which the cluster was really down, and had gone further.
+func TestAMomentThatCanMeanTwoPointsIsRefused(t *testing.T) {
+	w := prepared(t)
+	points := wrongFor(t, w, 6, map[int]time.Duration{1: time.Hour, 2: time.Hour})
+	fast, last := points[1], points[5]
+	wantBoth := func() {
+		t.Helper()
+		found, err := w.Dir.Find(fast.Time.Add(time.Second))
+		if err == nil || !strings.Contains(err.Error(), Stamp(fast.Time)) || !strings.Contains(err.Error(), Stamp(last.Time)) {
+			t.Errorf("got %v, %v", found, err)
+		}
+		wantFound(t, w.Dir, fast.Time.Sub(noon), fast.Time.Sub(noon))
+		wantFound(t, w.Dir, last.Time.Sub(noon), last.Time.Sub(noon))
+		wantFound(t, w.Dir, 30*time.Minute, last.Time.Sub(noon))
+	}
+	wantBoth()
+
+	restarted := pointAfter(6 * time.Minute)
+	restarted.Time = noon.Add(3 * time.Hour)
+	publish(t, &Publisher{Dir: w.Dir, Span: w.Span}, restarted)
+	wantBoth()
 }

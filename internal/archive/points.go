@@ -29,6 +29,8 @@ type Point struct {
 	Era int `json:"era,omitzero"`
 	// Previous is the Time of the point before, by which a loss is noticed.
 	Previous time.Time `json:"previous,omitzero"`
+	// Resumes marks the first point of a term of shard 0, before which the cluster may have been down.
+	Resumes bool `json:"resumes,omitempty"`
 	// Tick is no lower than that of any commit in the point, and tells for how long the cluster had run.
 	Tick   uint64  `json:"tick"`
 	Shards []Place `json:"shards"`
@@ -113,7 +115,8 @@ type Publisher struct {
 	// tried is the time of the last point that may be in the file.
 	tried time.Time
 	// lost says that the file has gone, perhaps with its directory.
-	lost bool
+	lost      bool
+	published bool
 }
 
 // ErrOldBase is Publish's error for a point whose base backup may be removed at any moment.
@@ -124,6 +127,7 @@ func (w *Publisher) Publish(p Point) (time.Time, error) {
 	if err := w.publish(&p); err != nil {
 		return time.Time{}, err
 	}
+	w.published = true
 	return p.Time, nil
 }
 
@@ -141,7 +145,7 @@ func (w *Publisher) publish(p *Point) error {
 			return ErrOldBase
 		}
 	}
-	p.Time, p.Previous = p.Time.UTC(), latest.Time
+	p.Time, p.Previous, p.Resumes = p.Time.UTC(), latest.Time, !w.published && !latest.Time.IsZero()
 	if p.Era, err = w.eraFor(p.Time, latest); err != nil {
 		return err
 	}
