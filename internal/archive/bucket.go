@@ -28,8 +28,6 @@ const (
 	requestTime = 2 * time.Minute
 	// tries is low because archiving tries again by itself, and shows the error meanwhile.
 	tries = 3
-	// An upload's part is held in memory. S3 allows 10,000 of them, and 5 TiB in all.
-	leastPart, largestPart, maxParts = 64 << 20, 512 << 20, 10_000
 )
 
 // completeURL checks a URL, and adds what the environment says of the store, so that it names one place in any process.
@@ -135,6 +133,10 @@ func (b *bucket) doUntimed(verb, path string, work request) error {
 		err = fs.ErrNotExist
 	case minio.PreconditionFailed:
 		err = fs.ErrExist
+	default:
+		if !isFinal(err) {
+			err = outage{err}
+		}
 	}
 	return &fs.PathError{Op: verb, Path: path, Err: err}
 }
@@ -187,21 +189,6 @@ func (b *bucket) read(path string) (data []byte, err error) {
 		return err
 	})
 	return data, err
-}
-
-// uploadPart leaves room for twice the size, which is only an estimate.
-func uploadPart(size int64) uint64 { return uint64(min(max(2*size/maxParts, leastPart), largestPart)) }
-
-func (b *bucket) write(path string, size int64, fill func(io.Writer) error) error {
-	if err := checkRoom(path, size, largestPart*maxParts); err != nil {
-		return err
-	}
-	return b.doUntimed("write", path, func(ctx context.Context, client *minio.Client, key string) error {
-		return pipe(fill, func(content io.Reader) error {
-			_, err := client.PutObject(ctx, b.name, key, content, -1, minio.PutObjectOptions{PartSize: uploadPart(size), SendContentMd5: true})
-			return err
-		})
-	})
 }
 
 func (b *bucket) find(path string) error {

@@ -162,7 +162,8 @@ func TestALargeArchiveIsNeverListedWhole(t *testing.T) {
 	}
 	wantPages("a restore", 2)
 
-	check(t, shard.prune(Base{Start: 50*size + 1}))
+	removals := newRemover(shard.store)
+	check(t, errors.Join(shard.prune(removals, Base{Start: 50*size + 1}), removals.wait()))
 	wantPages("pruning", 3)
 	store.change(func() {
 		if len(store.keys) != segments-50+3 || !slices.Contains(store.keys, segmentKey(history, 50)) {
@@ -271,7 +272,7 @@ func TestABaseBackupThatCannotFitIsNotBegun(t *testing.T) {
 		}
 	}
 	for _, size := range []int64{0, 600 << 30, 2 << 40, largestPart * maxParts} {
-		if part := uploadPart(size); int64(part)*maxParts < size || part > largestPart {
+		if part := uploadPart(size); part*maxParts < size || part > largestPart {
 			t.Errorf("%d bytes go in parts of %d", size, part)
 		}
 	}

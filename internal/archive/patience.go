@@ -14,20 +14,32 @@ import (
 
 const leastPause, longestPause = 100 * time.Millisecond, 10 * time.Second
 
-// patience repeats reads that a store may yet answer. The nil one tries once.
+// patience repeats requests that a store may yet answer. The nil one tries once.
 type patience struct {
 	ctx   context.Context
 	limit time.Duration
 }
 
-// Patient returns a Shard for a reader that has much to lose by giving up. If it is in a bucket, a read
-// that fails is made again, until it has got no further for so long or ctx ends. It must not be written to.
+// Patient returns a Shard for those who have much to lose by giving up. If it is in a bucket, a read or a part of
+// a base backup that fails is tried again, until it has got no further for so long or ctx ends. It is not for other writes.
 func (s Shard) Patient(ctx context.Context, limit time.Duration) Shard {
 	if b, ok := s.store.(*bucket); ok {
-		s.store = &bucket{name: b.name, client: b.client, patience: &patience{ctx, limit}}
+		s.store = b.withPatience(&patience{ctx, limit})
 	}
 	return s
 }
+
+func (b *bucket) withPatience(p *patience) *bucket {
+	return &bucket{name: b.name, client: b.client, patience: p}
+}
+
+// outage is the error of a request that a store may yet answer.
+type outage struct{ error }
+
+func (o outage) Unwrap() error { return o.error }
+
+// IsOutage reports whether an error comes from an object store that is away, and so says nothing about a file.
+func IsOutage(err error) bool { return errors.As(err, new(outage)) }
 
 func (p *patience) try(path string, read func(context.Context) error) error {
 	if p == nil {
@@ -40,12 +52,12 @@ func (p *patience) try(path string, read func(context.Context) error) error {
 	return err
 }
 
-// waits reports whether a read that has failed since some time should be made again, and pauses if so.
+// waits reports whether a request that has failed since some time should be made again, and pauses if so.
 func (p *patience) waits(path string, err error, since time.Time) bool {
 	if p == nil || isFinal(err) || time.Since(since) >= p.limit || p.ctx.Err() != nil {
 		return false
 	}
-	slog.Warn("the store has failed a read, which is made again", "path", path, "error", err)
+	slog.Warn("the store has failed a request, which is made again", "path", path, "error", err)
 	return alarm.Sleep(p.ctx, min(max(time.Since(since)/2, leastPause), longestPause))
 }
 

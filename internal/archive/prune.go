@@ -2,7 +2,10 @@ package archive
 
 import (
 	"errors"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -37,10 +40,13 @@ func (d Dir) Prune(now time.Time, tick timestamp.Timestamp, keep time.Duration) 
 	if first < 0 {
 		return nil
 	}
-	// Points go first, so that none is ever listed without its files.
-	if err := removeBefore(d.store(), d.path(pointsDir), files[first]); err != nil {
-		return err
+	// Points go first, so that none is ever listed without its files, and in order, since a gap counts as damage.
+	for _, name := range files[:first] {
+		if err := d.store().remove(d.path(pointsDir, name)); err != nil {
+			return err
+		}
 	}
+	r := newRemover(d.store())
 	for shard, place := range latest.Shards {
 		base := place.Base
 		for _, p := range oldest {
@@ -50,43 +56,72 @@ func (d Dir) Prune(now time.Time, tick timestamp.Timestamp, keep time.Duration) 
 			}
 			base.Name, base.Start = min(base.Name, p.Shards[shard].Base.Name), min(base.Start, p.Shards[shard].Base.Start)
 		}
-		err = errors.Join(err, d.Shard(shard).prune(base))
+		err = errors.Join(err, d.Shard(shard).prune(r, base))
 	}
-	return err
+	return errors.Join(err, r.wait())
 }
 
 func (p Point) elapsed() time.Duration { return timestamp.Timestamp{Tick: p.Tick}.Elapsed() }
 
 // prune removes what precedes a base backup.
-func (s Shard) prune(base Base) error {
-	return errors.Join(removeBefore(s.store, s.path(baseDir), base.Name), s.pruneLog(base.Start))
+func (s Shard) prune(r *remover, base Base) error {
+	return errors.Join(r.removeBefore(s.path(baseDir), base.Name), s.pruneLog(r, base.Start))
 }
 
-func (s Shard) pruneLog(start wal.LSN) error {
+func (s Shard) pruneLog(r *remover, start wal.LSN) error {
 	_, first, _ := splitSegment(wal.SegmentName(0, start))
-	var failure error
-	err := s.store.walk(s.path(walDir), "", func(name string) string {
-		timeline, number, ok := splitSegment(name)
-		if !ok {
-			return name
-		}
-		if number >= first {
+	dir := s.path(walDir)
+	return s.store.walk(dir, "", func(name string) string {
+		switch timeline, number, ok := splitSegment(name); {
+		case ok && number >= first:
 			return pastTimeline(timeline)
-		}
-		if failure = s.store.remove(s.path(walDir, name)); failure != nil {
+		case ok && !r.remove(dir, name):
 			return stop
 		}
 		return name
 	})
-	return errors.Join(err, failure)
 }
 
-func removeBefore(s store, dir, kept string) error {
-	files, err := s.names(dir)
+// filesAtOnce is how many files are removed side by side, each by one request at a time. A busy shard adds about
+// one object a second. So at 25 ms a request this keeps up with a thousand, and stays below Amazon's 3,500 writes a second.
+const filesAtOnce = 32
+
+// remover removes files side by side. It gives a directory up at its first failure.
+type remover struct {
+	store    store
+	removals errgroup.Group
+	failed   sync.Map
+}
+
+func newRemover(s store) *remover {
+	r := &remover{store: s}
+	r.removals.SetLimit(filesAtOnce)
+	return r
+}
+
+// remove reports whether it has begun to.
+func (r *remover) remove(dir, name string) bool {
+	if _, failed := r.failed.Load(dir); failed {
+		return false
+	}
+	r.removals.Go(func() error {
+		err := r.store.remove(dir + "/" + name)
+		if err != nil {
+			r.failed.Store(dir, nil)
+		}
+		return err
+	})
+	return true
+}
+
+func (r *remover) removeBefore(dir, kept string) error {
+	files, err := r.store.names(dir)
 	for _, name := range files {
-		if err == nil && name < kept {
-			err = s.remove(dir + "/" + name)
+		if name < kept {
+			r.remove(dir, name)
 		}
 	}
 	return err
 }
+
+func (r *remover) wait() error { return r.removals.Wait() }

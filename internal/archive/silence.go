@@ -13,6 +13,8 @@ import (
 // silenceLimit is how long a connection to a store may move no byte. A listing and a base backup's transfer have no other limit.
 const silenceLimit = 30 * time.Second
 
+const keptConnections = 1024
+
 // newTransport returns one whose connections fail after that much silence.
 func newTransport(secure bool, silence time.Duration) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(secure)
@@ -20,6 +22,8 @@ func newTransport(secure bool, silence time.Duration) (*http.Transport, error) {
 		return nil, err
 	}
 	dial := transport.DialContext
+	// Shard 0's primary looks for all shards' files at once, every second. The default keeps 16 connections.
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = keptConnections, keptConnections
 	transport.IdleConnTimeout = silence / 2
 	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)

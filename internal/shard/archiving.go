@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"reflect"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,7 +23,11 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-const methodBase = "archive.base"
+const (
+	methodBase = "archive.base"
+	// basePatience is how long an outage of an object store may last before it costs a base backup that is under way.
+	basePatience = 5 * time.Minute
+)
 
 // cutter is set while this process is the primary of shard 0, and has an archive.
 var cutter atomic.Pointer[backup.Cutter]
@@ -143,7 +148,7 @@ func (n *node) orderBase(ctx context.Context, term uint64, newName func() string
 		}
 		if err == nil {
 			// A member may have been given another directory.
-			err = n.Archive.Shard(n.Shard).FindBase(base)
+			err = n.Archive.Shard(n.Shard).Patient(ctx, basePatience).FindBase(base)
 		}
 		if err == nil || ctx.Err() != nil {
 			return base, err
@@ -204,6 +209,7 @@ func (n *node) storeBase(ctx context.Context, part archive.Shard, request baseRe
 	if err != nil {
 		return archive.Base{}, err
 	}
+	part = part.Patient(ctx, basePatience)
 	base, err := part.PutBase(request.Name, size, func(w io.Writer) error {
 		return cmp.Or(n.postgres.WriteBase(ctx, w), fit())
 	})

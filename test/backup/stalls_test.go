@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,6 +30,8 @@ type stalling struct {
 	forGood atomic.Bool
 	// cuts is how many of the next reads of WAL lose their connections.
 	cuts atomic.Int32
+	// refuses, if set, picks the requests that get 503.
+	refuses atomic.Pointer[func(*http.Request) bool]
 }
 
 // silence is a body that never goes on.
@@ -70,6 +73,10 @@ func stallBefore(t *testing.T, store *objectStore) *stalling {
 			<-t.Context().Done()
 			return
 		}
+		if refuses := s.refuses.Load(); refuses != nil && (*refuses)(r) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		proxy.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
@@ -88,6 +95,44 @@ func TestAStalledUploadIsMadeAgain(t *testing.T) {
 	c.wantRestored(t, c.awaitPoint(t), "500000", countNotes)
 	if store.armed.Load() != "" {
 		t.Error("no upload has stalled")
+	}
+}
+
+// Each outage outlasts the library's own three tries.
+func TestShortOutagesCostNoBaseBackup(t *testing.T) {
+	store := stallBefore(t, startObjectStore(t))
+	var mu sync.Mutex
+	left, names := map[string]int{}, map[string]bool{}
+	store.refuses.Store(new(func(r *http.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if !strings.Contains(r.URL.Path, "/base/") {
+			return false
+		}
+		names[r.URL.Path] = true
+		left[r.Method]--
+		return left[r.Method] >= 0
+	}))
+	refuse := func(methods ...string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, method := range methods {
+			left[method] = 4
+		}
+	}
+	refuse(http.MethodPut, http.MethodGet)
+	c := startAt(t, store.url, 1, 1)
+	c.awaitPoint(t)
+
+	// A new term looks for the base backup that it goes on from.
+	testcluster.Check(t, c.Down())
+	refuse(http.MethodHead)
+	c.Heal(t)
+	c.awaitPoint(t)
+	mu.Lock()
+	defer mu.Unlock()
+	if len(names) != 1 || max(left[http.MethodPut], left[http.MethodGet], left[http.MethodHead]) >= 0 {
+		t.Errorf("base backups %v were begun, and these refusals are left: %v", names, left)
 	}
 }
 

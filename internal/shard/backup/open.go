@@ -141,7 +141,11 @@ func (s *Shipper) resume(part archive.Shard, place archive.Place) error {
 	if err != nil {
 		return err
 	}
-	if log.Missing(s.History, place.Base.Start, place.LSN) != "" || part.FindBase(place.Base) != nil {
+	noBase := part.FindBase(place.Base)
+	if archive.IsOutage(noBase) {
+		return noBase
+	}
+	if noBase != nil || log.Missing(s.History, place.Base.Start, place.LSN) != "" {
 		s.begin(s.Log.Durable(), archive.Base{})
 		return nil
 	}
@@ -151,7 +155,9 @@ func (s *Shipper) resume(part archive.Shard, place archive.Place) error {
 	}
 	// Earlier terms have gone on archiving while some other shard allowed no points.
 	for ; ; place.LSN += wal.SegmentSize {
-		if _, err := log.Read(s.History.SegmentName(place.LSN), wal.SegmentSize); err != nil {
+		if _, err := log.Read(s.History.SegmentName(place.LSN), wal.SegmentSize); archive.IsOutage(err) {
+			return err
+		} else if err != nil {
 			break
 		}
 	}
