@@ -87,6 +87,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [commands](commands.md) | How does the gateway know what a migration did to a table's rows? |
 | | [backups](backups.md) | How does placement get into `pg_dump`'s output? |
 | | [archive](archive.md) | How are separate logs cut at one moment, and restored? |
+| | [restore](restore.md) | How do many machines come from an archive, and how does that keep up with many shards? |
 | Clients | [sessions](sessions.md) | How are pipelines queued, and idle sessions kept small? |
 | | [transaction-ids](transaction-ids.md) | Which transactions use up an id, and how does an id stay secret and stopped? |
 | | [outcome-packs](outcome-packs.md) | How does a day of outcomes fit, and expire? |

@@ -17,8 +17,8 @@ import (
 )
 
 // configurable lets a command take each flag that its command line lacks from
-// the environment, or else from a configuration file.
-func configurable(cmd *cobra.Command) *cobra.Command {
+// the environment, or else from a configuration file. If any flags are named, only those are taken.
+func configurable(cmd *cobra.Command, only ...string) *cobra.Command {
 	path := cmd.Flags().String("config", "", "read flags from this YAML `file`; $SLUICE_FLAG_NAME and the command line override it")
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		file := cmp.Or(*path, os.Getenv(envName("config")))
@@ -27,7 +27,7 @@ func configurable(cmd *cobra.Command) *cobra.Command {
 			return err
 		}
 		cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed || err != nil {
+			if flag.Changed || err != nil || only != nil && !slices.Contains(only, flag.Name) {
 				return
 			}
 			values, source := settings[flag.Name], file

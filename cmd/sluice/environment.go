@@ -11,10 +11,6 @@ import (
 func shield() {
 	// Ignoring these instead would pass on to PostgreSQL's programs.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
-	clearClientVariables()
-}
-
-func clearClientVariables() {
 	// The driver would apply psql's variables to the node's own connections, and etcd would send its traffic to a web proxy.
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")

@@ -60,9 +60,10 @@ Flags are remembered, and apply to each node from its next start.`,
 		if err != nil {
 			return err
 		}
-		if err := serve(cmd, cluster, *dir); err != nil {
+		if err := cluster.Up(cmd.Context()); err != nil {
 			return err
 		}
+		announce(cmd, cluster, *dir)
 		if cluster.Archives() {
 			fmt.Fprintln(cmd.ErrOrStderr(), cluster.AwaitPoint(cmd.Context()))
 		}
@@ -71,16 +72,12 @@ Flags are remembered, and apply to each node from its next start.`,
 	return cmd
 }
 
-// serve starts a cluster, and says how to connect.
-func serve(cmd *cobra.Command, cluster *local.Cluster, dir string) error {
-	if err := cluster.Up(cmd.Context()); err != nil {
-		return err
-	}
+// announce says how to connect to a cluster that serves.
+func announce(cmd *cobra.Command, cluster *local.Cluster, dir string) {
 	fmt.Fprintf(cmd.ErrOrStderr(), "The cluster in %s serves, with %d shards of %d. Connect to any gateway:\n", dir, cluster.Shards(), cluster.Spec.Replicas)
 	for _, dsn := range cluster.DSNs() {
 		fmt.Fprintln(cmd.OutOrStdout(), dsn)
 	}
-	return nil
 }
 
 // given returns, as arguments, the flags on the command line that are among wanted.

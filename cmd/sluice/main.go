@@ -51,9 +51,9 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("A cluster on this machine:", upCommand(), downCommand(), restartCommand(), restoreCommand())
+	group("A cluster on this machine:", upCommand(), downCommand(), restartCommand())
 	group("One node of a cluster on many machines:", secretCommand(), metaCommand(), shardCommand(), gatewayCommand())
-	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), importCommand(), upgradeCommand(), forgetCommand(), acceptLossCommand())
+	group("Any cluster:", statusCommand(), topCommand(), switchCommand(), splitCommand(), restoreCommand(), importCommand(), upgradeCommand(), forgetCommand(), acceptLossCommand())
 	group("Load and check:", bench.Command(), verify.Command())
 	return root
 }

@@ -43,20 +43,12 @@ func onTarget(cmd *cobra.Command, run operation) *cobra.Command {
 func withTarget(cmd *cobra.Command, run operation) *cobra.Command {
 	var t target
 	dir := dirFlag(cmd)
-	cmd.Flags().StringSliceVar(&t.metaAddrs, "meta", nil, "the `addresses` of a cluster's meta nodes, in place of --dir")
-	secretFile := cmd.Flags().String("secret-file", "", "the `file` with that cluster's secret")
+	load := t.remoteFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		switch {
-		case len(t.metaAddrs) == 0 || cmd.Flags().Changed("dir"):
-			if t.local, err = local.Open(*dir); err == nil {
-				t.metaAddrs, t.secret = t.local.MetaAddrs(), t.local.Secret
-			}
-		case *secretFile == "":
-			err = errors.New("--meta needs --secret-file")
-		default:
-			if err = checkAddrs(t.metaAddrs...); err == nil {
-				t.secret, err = secret.Load(*secretFile)
-			}
+		if len(t.metaAddrs) > 0 && !cmd.Flags().Changed("dir") {
+			err = load()
+		} else if t.local, err = local.Open(*dir); err == nil {
+			t.metaAddrs, t.secret = t.local.MetaAddrs(), t.local.Secret
 		}
 		if err != nil {
 			return err
@@ -64,6 +56,21 @@ func withTarget(cmd *cobra.Command, run operation) *cobra.Command {
 		return run(cmd.Context(), t, args)
 	}
 	return configurable(cmd)
+}
+
+// remoteFlags gives cmd the flags that name a cluster on many machines, and returns what checks them and reads the secret.
+func (t *target) remoteFlags(cmd *cobra.Command) (load func() error) {
+	cmd.Flags().StringSliceVar(&t.metaAddrs, "meta", nil, "the `addresses` of a cluster's meta nodes, in place of --dir")
+	secretFile := cmd.Flags().String("secret-file", "", "the `file` with that cluster's secret")
+	return func() (err error) {
+		if *secretFile == "" {
+			return errors.New("--meta needs --secret-file")
+		}
+		if err = checkAddrs(t.metaAddrs...); err == nil {
+			t.secret, err = secret.Load(*secretFile)
+		}
+		return err
+	}
 }
 
 func (t target) status(ctx context.Context) (health.Report, error) {

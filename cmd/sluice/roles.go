@@ -80,6 +80,7 @@ own PostgreSQL. To replace a lost member, start a node under that member's name.
 	flags.IntVar(&c.Shard, "shard", 0, "the shard's `number`, from 0")
 	flags.StringVar(&c.PostgresAddr, "pg-addr", "", "the `host:port` at which the shard's other members reach this one's PostgreSQL")
 	flags.StringVar(&c.Zone, "zone", "", "the `name` of the zone or rack that this machine may fail with; primaries are spread over zones")
+	flags.BoolVar(&c.AwaitRestore, "await-restore", false, "in a new cluster, wait for sluice restore in place of beginning an empty shard")
 	postgresBinFlag(flags, &c.PostgresBin)
 	flags.AddFlagSet(shardTuning(&c))
 	flags.AddFlagSet(archiveFlags(&c))

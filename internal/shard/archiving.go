@@ -96,7 +96,7 @@ func (n *node) startArchiving(ctx context.Context, history wal.History) {
 	}
 	shipper := &backup.Shipper{
 		Dir: n.Archive, Shard: n.Shard, Keep: cmp.Or(n.ArchiveKeep, backup.DefaultKeep), History: history, Postgres: n.postgres, Log: log, Memory: memory,
-		Label: archive.Label{Cluster: clusterID(n.Secret), Shards: n.topology.Current().Founded, Replicas: n.size, Postgres: n.postgres.Install.Version},
+		Label: archive.Label{Cluster: ClusterID(n.Secret), Shards: n.topology.Current().Founded, Replicas: n.size, Postgres: n.postgres.Install.Version},
 		TakeBase: func(ctx context.Context, newName func() string) (archive.Base, error) {
 			return n.orderBase(ctx, history.Timeline, newName)
 		},

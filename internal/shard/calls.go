@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/confirm"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	"github.com/sluicedb/sluice/internal/restore"
 	"github.com/sluicedb/sluice/internal/rollcall"
 	"github.com/sluicedb/sluice/internal/shard/backup"
 	"github.com/sluicedb/sluice/internal/shard/election"
@@ -112,6 +113,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodInstall, n.answerInstall)
 	n.registerArchiving(mux)
 	n.registerSplit(mux)
+	restore.Serve(mux, n.restoringMember)
 	n.service.Register(mux)
 	rollcall.Register(mux)
 	stash.Serve(mux, n.stashDisk)
@@ -139,6 +141,7 @@ func (n *node) answerStatus(context.Context, struct{}) (Status, error) {
 func (n *node) describe() Status {
 	status := Status{Name: n.Name, Shard: n.Shard, Zone: n.Zone, PID: os.Getpid(), State: "starting", InDoubt: n.service.Stats().InDoubt}
 	n.describeYouth(&status)
+	n.describeRestore(&status)
 	needs := n.needs()
 	// This looks at a disk, which must not happen under the lock.
 	if started, _ := n.current(); started != (election.Status{}) {

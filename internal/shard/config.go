@@ -50,6 +50,8 @@ type Config struct {
 	// Archive, unless empty, takes base backups and WAL, and keeps them for ArchiveKeep. Zero means the default.
 	Archive     archive.Dir
 	ArchiveKeep time.Duration
+	// AwaitRestore keeps an empty node from founding its shard, so that a restore can. It has no effect on a shard that has served.
+	AwaitRestore bool
 }
 
 // listenAddr returns where to listen in order to be reached at addr.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/placement"
+	"github.com/sluicedb/sluice/internal/restore"
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
@@ -32,6 +33,8 @@ type identity struct {
 	Attempt uint64 `json:"attempt,omitempty"`
 	// Setbacks counts the restarts, so that a machine that keeps failing is given no primaries.
 	Setbacks placement.Setbacks `json:"setbacks,omitzero"`
+	// Restore is set while the data is that of a restore which this member has not seen finished.
+	Restore restore.Mark `json:"restore,omitzero"`
 }
 
 // home is a node's directory.
@@ -51,7 +54,7 @@ func openHome(config Config) (*home, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &home{dir, identity{Format: homeFormat, Cluster: clusterID(config.Secret), Shard: config.Shard, Name: config.Name}}
+	h := &home{dir, identity{Format: homeFormat, Cluster: ClusterID(config.Secret), Shard: config.Shard, Name: config.Name}}
 	if err := h.load(); err != nil {
 		h.close()
 		return nil, fmt.Errorf("directory %s: %w", config.Dir, err)
@@ -59,7 +62,8 @@ func openHome(config Config) (*home, error) {
 	return h, nil
 }
 
-func clusterID(key secret.Secret) string { return hex.EncodeToString(key.Derive("cluster id")[:8]) }
+// ClusterID names the cluster that has a secret, in its directories and its archive.
+func ClusterID(key secret.Secret) string { return hex.EncodeToString(key.Derive("cluster id")[:8]) }
 
 func (h *home) close() { _ = h.dir.Close() }
 
@@ -80,7 +84,7 @@ func (h *home) load() error {
 	case found.Shard != h.Shard || found.Name != h.Name:
 		return fmt.Errorf("it belongs to member %q of shard %d", found.Name, found.Shard)
 	}
-	h.Incarnation, h.Attempt, h.Setbacks = found.Incarnation, found.Attempt, found.Setbacks
+	h.Incarnation, h.Attempt, h.Setbacks, h.Restore = found.Incarnation, found.Attempt, found.Setbacks, found.Restore
 	return nil
 }
 

@@ -71,6 +71,8 @@ type node struct {
 	meter     placement.Meter
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
+	// restoring is nil unless the node waits for a restore, or takes part in one.
+	restoring atomic.Pointer[restoring]
 	// pagePausedUntil is on the clock of alarm.Now, for each member.
 	pagePausedUntil [election.MaxMembers]atomic.Int64
 	// forgotten is set while it waits because the meta nodes have lost their records.
@@ -105,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	var afresh time.Time
 	for {
 		switch err := run(ctx, config, newPrimary); {
-		case errors.Is(err, errVoid):
+		case errors.Is(err, errVoid), errors.Is(err, errRestoreBegun):
 			slog.Info("starting afresh", "reason", err)
 			afresh = time.Now()
 		case errors.Is(err, syscall.EADDRINUSE) && time.Since(afresh) < portPatience && rest(ctx, alarm.Period):
@@ -198,6 +200,9 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 		return err
 	}
 	defer timer.Close()
+	if err := n.awaitRestore(ctx, server, home); err != nil {
+		return err
+	}
 	origin, err := n.awaitOrigin(ctx, server, home)
 	if err != nil {
 		return err

@@ -67,6 +67,9 @@ func (n *node) enrol(ctx context.Context, server *postgres.Server, home *home, s
 			if at < 0 {
 				return errVoid
 			}
+			if shard.Restore.Pending() {
+				return errRestoreBegun
+			}
 			last := &shard.Members[at]
 			// Otherwise a replaced node that is restarted would push its replacement out again.
 			if last.Addr != n.Addr && home.Incarnation != 0 && home.Incarnation < last.Incarnation {

@@ -56,18 +56,26 @@ func (c archived) awaitPoint(t *testing.T) (at time.Time) {
 
 // tryRestore returns the new cluster's directory, and what the command printed.
 func (c archived) tryRestore(t *testing.T, to string, replicas int) (dir, output string, err error) {
+	dir, command := c.restoreCommand(t, to, replicas)
+	output, err = command()
+	return dir, output, err
+}
+
+func (c archived) restoreCommand(t *testing.T, to string, replicas int) (dir string, run func(env ...string) (string, error)) {
 	port, release, err := ports.Reserve(local.Spec{Shards: c.Spec.Shards, Replicas: replicas, Gateways: 1}.Ports())
 	testcluster.Check(t, err)
 	t.Cleanup(release)
 	dir = t.TempDir()
 	t.Cleanup(func() { _ = exec.Command(c.Program, "down", "--dir", dir).Run() })
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
-	defer cancel()
-	restore := exec.CommandContext(ctx, c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
-		fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB", "--store-patience=25s")
-	restore.Env = append(os.Environ(), "PGCHANNELBINDING=require") // which is meant for psql
-	out, err := restore.CombinedOutput()
-	return dir, string(out), err
+	return dir, func(env ...string) (string, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		defer cancel()
+		restore := exec.CommandContext(ctx, c.Program, "restore", "--archive", c.archive, "--to", to, "--dir", dir,
+			fmt.Sprint("--port=", port), fmt.Sprint("--replicas=", replicas), "--gateways=1", "--shared-buffers=32MB", "--store-patience=25s")
+		restore.Env = append(append(os.Environ(), env...), "PGCHANNELBINDING=require") // which is meant for psql
+		out, err := restore.CombinedOutput()
+		return string(out), err
+	}
 }
 
 var restored = regexp.MustCompile(`(?s)Restored the point at (\S+)\.\n.*\n(postgres\S+)`)
@@ -76,9 +84,14 @@ var restored = regexp.MustCompile(`(?s)Restored the point at (\S+)\.\n.*\n(postg
 func (c archived) restore(t *testing.T, to string, replicas int) (testcluster.Session, time.Time) {
 	t.Helper()
 	_, output, err := c.tryRestore(t, to, replicas)
+	return restoredBy(t, output, err)
+}
+
+func restoredBy(t *testing.T, output string, err error) (testcluster.Session, time.Time) {
+	t.Helper()
 	match := restored.FindStringSubmatch(output)
 	if err != nil || match == nil {
-		t.Fatalf("restore to %s: %v\n%s", to, err, output)
+		t.Fatalf("restore: %v\n%s", err, output)
 	}
 	at, err := time.Parse(time.RFC3339, match[1])
 	testcluster.Check(t, err)

@@ -43,6 +43,7 @@ type Shard struct {
 	Members   []Member  `json:"members"`
 	Origin    Origin    `json:"origin,omitzero"`
 	Archiving Archiving `json:"archiving,omitzero"`
+	Restore   Restore   `json:"restore,omitzero"`
 	// Revision identifies this version of the record, for Swap.
 	Revision int64 `json:"revision,omitempty"`
 }

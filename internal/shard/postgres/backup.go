@@ -43,11 +43,8 @@ func (s *storage) Files() fs.FS {
 	return files
 }
 
-// Unpack makes the data directory of a server that has none from a base backup.
-func (s *storage) Unpack(files *tar.Reader) error {
-	if err := s.mkdir(dataDir); err != nil {
-		return err
-	}
+// Unpack adds a base backup's files to what BeginWAL has made. It tells wrote of each one's size, and stops at its error.
+func (s *storage) Unpack(files *tar.Reader, wrote func(int64) error) error {
 	for {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
@@ -65,7 +62,7 @@ func (s *storage) Unpack(files *tar.Reader) error {
 		default:
 			err = fmt.Errorf("%q is neither a file nor a directory", header.Name)
 		}
-		if err != nil {
+		if err = cmp.Or(err, wrote(header.Size)); err != nil {
 			return err
 		}
 	}
@@ -89,30 +86,44 @@ func (s *storage) AddWAL(name string, start []byte) error {
 	return s.create(walDir+"/"+name, io.MultiReader(bytes.NewReader(start), bytes.NewReader(make([]byte, wal.SegmentSize-len(start)))))
 }
 
-// Revive replays all the WAL of an unpacked base backup, which must end at the given
-// position of a history, and leaves PostgreSQL running as the primary of the next timeline.
-func (s *Server) Revive(ctx context.Context, history wal.History, end wal.LSN) error {
-	for timeline := uint64(2); timeline <= history.Timeline; timeline++ {
-		if err := s.write(historyFile(timeline), history.File(timeline), false); err != nil {
-			return err
+// BeginWAL readies a server that has no data for AddWAL, and gives it a history.
+func (s *storage) BeginWAL(history wal.History) error {
+	err := cmp.Or(s.mkdir(dataDir), s.mkdir(walDir))
+	for timeline := uint64(2); timeline <= history.Timeline && err == nil; timeline++ {
+		err = s.write(historyFile(timeline), history.File(timeline), false)
+	}
+	return err
+}
+
+// HasData reports whether there is a data directory, whole or not.
+func (s *storage) HasData() bool { return s.exists(dataDir) }
+
+// SyncData makes all that Unpack and AddWAL have written durable.
+func (s *storage) SyncData() error { return s.data().WithDescriptor(unix.Syncfs) }
+
+// ReplayAll is Fence for WAL in which the limits may have been raised. Each start takes on those that replay has found.
+func (s *Server) ReplayAll(ctx context.Context) (wal.Position, error) {
+	for {
+		if at, err := s.Fence(ctx); !errors.Is(err, errPaused) {
+			return at, err
 		}
 	}
-	if err := s.data().WithDescriptor(unix.Syncfs); err != nil {
-		return err
+}
+
+// Replayed returns how far a standby has replayed, or zero if it does not say.
+func (s *Server) Replayed(ctx context.Context) wal.LSN {
+	p := s.running.Load()
+	if p == nil {
+		return 0
 	}
-	at, err := s.Fence(ctx)
-	// Each start takes on the limits that replay has found raised.
-	for errors.Is(err, errPaused) {
-		at, err = s.Fence(ctx)
+	if state, _ := p.log.current(); !state.readable {
+		return 0
 	}
+	conn, err := s.connect(ctx, "")
 	if err != nil {
-		return err
+		return 0
 	}
-	if want := (wal.Position{System: history.System, Timeline: history.Timeline, LSN: end}); at != want {
-		return fmt.Errorf("replay ended at %s, in WAL segment %s, and not at %s", at, history.SegmentName(at.LSN), want)
-	}
-	ctx, cancel := s.Watch(ctx)
-	defer cancel(nil)
-	_, err = s.Promote(ctx, at, at.Timeline+1)
-	return err
+	defer conn.Close(ctx)
+	replayed, _ := p.askReplayed(ctx, conn)
+	return replayed
 }

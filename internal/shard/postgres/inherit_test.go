@@ -19,11 +19,27 @@ func (m *member) unpacked() (*member, wal.LSN) {
 	o := options(m.t)
 	o.Replicated = false
 	restored := open(m.t, 0, o)
-	check(restored.Unpack(tar.NewReader(&base)))
+	check(restored.BeginWAL(must(m.search.History())))
+	check(restored.Unpack(tar.NewReader(&base), func(int64) error { return nil }))
 	for at := must(restored.redo()) / wal.SegmentSize * wal.SegmentSize; at < end; at += wal.SegmentSize {
 		check(restored.AddWAL(wal.SegmentName(2, at), must(m.root.ReadFile(segmentFile(2, at)))[:min(end-at, wal.SegmentSize)]))
 	}
 	return restored, end
+}
+
+// revive replays an unpacked base backup, and promotes it.
+func (m *member) revive(end wal.LSN) error {
+	at, err := m.ReplayAll(m.ctx)
+	if err != nil {
+		return err
+	}
+	if at.LSN != end {
+		m.t.Fatalf("replay ended at %s, and not at %s", at, end)
+	}
+	ctx, cancel := m.Watch(m.ctx)
+	defer cancel(nil)
+	_, err = m.Promote(ctx, at, at.Timeline+1)
+	return err
 }
 
 func TestRestoredMemberKnowsWhichPagesItsSourceHad(t *testing.T) {
@@ -31,7 +47,7 @@ func TestRestoredMemberKnowsWhichPagesItsSourceHad(t *testing.T) {
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 5000) v")
 	b, end := a.unpacked()
 	b.overwrite(a.fileOf("t"), 3, zeroPage[:])
-	err := b.Revive(b.ctx, must(a.search.History()), end)
+	err := b.revive(end)
 	if err = cmp.Or(err, b.Vouch(b.ctx)); err == nil || !errors.Is(b.Damage(), ErrDamaged) {
 		t.Errorf("it found %v", err)
 	}
@@ -48,7 +64,7 @@ func TestBoundsFromAfterARestoresPointAreNoDamage(t *testing.T) {
 	a.readAll()
 	check(a.search.tracker.Save())
 	check(b.write(dataDir+"/"+damage.SourceFile, string(must(a.root.ReadFile(boundsFile))), false))
-	check(b.Revive(b.ctx, must(a.search.History()), end))
+	check(b.revive(end))
 	b.readAll()
 	b.Stop(cleanStop)
 	b = b.restartNode()

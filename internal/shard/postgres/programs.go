@@ -122,6 +122,9 @@ func (s *Server) Retire() {
 	}
 }
 
+// Prove spares the next Fence the proof of the programs. If that fails, the Fence will say why.
+func (s *Server) Prove(ctx context.Context) { _, _ = s.prove(ctx) }
+
 // prove returns once the programs that are installed now are known to do what a primary needs.
 func (s *Server) prove(ctx context.Context) (proven, error) {
 	s.proving.Lock()

@@ -74,8 +74,8 @@ func (e *stopped) Error() string {
 	return fmt.Sprintf("%s has stopped: %s (see %s)", e.node.Name, lastLine(e.log), e.log)
 }
 
-// startMissing returns the nodes that it set out to start.
-func (c *Cluster) startMissing() ([]Node, error) {
+// startMissing returns the nodes that it set out to start. The flags are for this run of the shard nodes.
+func (c *Cluster) startMissing(shardFlags ...string) ([]Node, error) {
 	unlock, err := lock(c.root)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (c *Cluster) startMissing() ([]Node, error) {
 	down := slices.DeleteFunc(c.Nodes(), func(n Node) bool { return c.process(n.Name).alive })
 	err = c.clear(down...)
 	for i := len(down) - 1; i >= 0 && err == nil; i-- { // meta nodes first
-		err = c.spawn(down[i], nil)
+		err = c.spawn(down[i], map[health.Role][]string{health.Shard: shardFlags}[down[i].Role])
 	}
 	return down, err
 }

@@ -1,29 +1,27 @@
-// Package restore makes a new cluster on this machine from a point in an archive.
+// Package restore makes a new cluster of empty nodes from a point in an archive, by the steps of internal/restore.
 //
-// Each shard's first member is recovered to its place in the point, with no node running. What was prepared
-// there is finished from the homes' outcome rows. The other members copy it once the cluster starts.
+// It keeps nothing itself. What it has decided is in the shards' records, and what members have done is in their directories.
 package restore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"math"
-	"os"
-	"runtime"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
-	"github.com/sluicedb/sluice/internal/shard/postgres"
+	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/timestamp"
-	"github.com/sluicedb/sluice/internal/tools/health"
-	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -31,139 +29,212 @@ const (
 	// lead is how far the new cluster's clock is set ahead of the old one's, which may still run.
 	// The old cluster's ids then always look expired to the new one, whose fences would call them aborted.
 	lead = 180 * 24 * time.Hour
-	// metaTime is how long new meta nodes may take to answer.
-	metaTime = 2 * time.Minute
+	// pollInterval is the time between two looks at what the command waits for, and askTime bounds one.
+	pollInterval, askTime = 50 * time.Millisecond, 3 * time.Second
 )
 
 // Latest is a moment after every point.
 var Latest = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Options describe a restore.
-type Options struct {
+// Source says what to restore.
+type Source struct {
 	Archive archive.Dir
 	Moment  time.Time
 	// Patience is for how long an object store may fail a read, once the restore has begun.
 	Patience time.Duration
-	// Dir must be empty or missing.
-	Dir string
-	// Spec describes the new cluster. Its number of shards is the archive's, and so by default is that of members.
-	Spec local.Spec
+	// Progress, if set, gets lines for the operator.
+	Progress io.Writer
 }
 
-// Run returns the new cluster, with no node running, and the time of its point. If it fails it leaves Dir empty.
-func Run(ctx context.Context, o Options) (*local.Cluster, time.Time, error) {
-	label, err := o.Archive.Label()
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	point, err := o.Archive.Find(o.Moment)
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	if entries, err := os.ReadDir(o.Dir); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, time.Time{}, fmt.Errorf("%s is not an empty directory: a restore makes a new cluster, so choose another --dir", o.Dir)
-	}
-	if o.Spec.Shards = len(point.Shards); o.Spec.Replicas == 0 {
-		o.Spec.Replicas = label.Replicas
-	}
-	cluster, err := local.CreateFilled(o.Dir, o.Spec, func(c *local.Cluster) error {
-		install, err := postgres.Find(c.Spec.PostgresBin)
-		if err != nil {
-			return err
-		}
-		if install.Version != label.Postgres {
-			return fmt.Errorf("the archive is of PostgreSQL %d, but %s is PostgreSQL %d: set --pg-bin", label.Postgres, install.Bin, install.Version)
-		}
-		return (&job{archive: o.Archive, patience: o.Patience, point: point, cluster: c, install: install}).run(ctx)
-	})
-	return cluster, point.Time, err
+// Target is a cluster whose nodes are empty, or have been left by an earlier run. They need not be running yet.
+type Target struct {
+	Meta   []string
+	Secret secret.Secret
 }
 
-// job is one restore.
-type job struct {
-	archive  archive.Dir
-	patience time.Duration
-	point    archive.Point
-	cluster  *local.Cluster
-	install  postgres.Install
+// Run returns the time of the point once every shard serves, and the connection strings of the gateways that do.
+// It waits for nodes that are away.
+//
+// It goes on with the point of an earlier run that had the same archive and moment. Otherwise it begins anew, unless a shard has served.
+func Run(ctx context.Context, source Source, target Target) (at time.Time, dsns []string, err error) {
+	j := &job{Source: source, Target: target, check: func() error { return nil }}
+	err = j.restore(ctx, j.awaitShards, j.awaitGateways)
+	return j.plan.Time, j.dsns, err
 }
 
-func (j *job) run(ctx context.Context) error {
-	clock := timestamp.Timestamp{Tick: j.point.Tick}.Elapsed() + max(time.Since(j.point.Time), 0) + lead
-	if (clock + 2*txid.SeriesLife).Seconds() > math.MaxInt32 {
-		return errors.New("this cluster descends from so many restores that its transaction ids have run out")
-	}
-	if err := j.seedMeta(ctx, clock); err != nil {
+// restore lets all shards hold their first elections, and then takes some further steps.
+func (j *job) restore(ctx context.Context, further ...step) (err error) {
+	if j.label, err = j.Archive.Label(); err != nil {
 		return err
 	}
-	shards := make([]shard, len(j.point.Shards))
-	defer func() {
-		for i := range shards {
-			shards[i].close()
-		}
-	}()
-	for _, step := range []func(context.Context, int) error{
-		func(ctx context.Context, i int) error { return j.recover(ctx, i, &shards[i]) },
-		func(ctx context.Context, i int) error { return shards[i].finishPrepared(ctx, shards) },
-		func(ctx context.Context, i int) error { return shards[i].renew(ctx, j.cluster.Secret, clock) },
-	} {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(runtime.NumCPU())
-		for i := range shards {
-			group.Go(func() error {
-				if err := step(ctx, i); err != nil {
-					return fmt.Errorf("shard %d: %w", i, err)
-				}
-				return nil
-			})
-		}
-		if err := group.Wait(); err != nil {
+	if j.label.Cluster == shard.ClusterID(j.Secret) {
+		return errors.New("that is the secret of the archive's own cluster, whose nodes could then join the new one: make another with `sluice secret`")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	j.run, j.progress, j.dialer = rand.Text(), progress{out: j.Progress, at: time.Now()}, link.NewDialer(j.Secret)
+	defer j.dialer.Close()
+	j.topology = topology.NewClient(j.Meta, j.dialer)
+	go j.topology.Run(ctx) //nolint:errcheck // it returns only nil
+	for _, step := range append([]step{j.awaitMeta, j.begin, j.advanceClock, j.restoreShards}, further...) {
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// seedMeta puts the new cluster's terms above the restored timelines, and its ticks above clock.
-func (j *job) seedMeta(ctx context.Context, clock time.Duration) (err error) {
-	defer func() { err = errors.Join(err, j.cluster.Down()) }()
-	for _, n := range j.cluster.Nodes() {
-		if n.Role != health.Meta {
-			continue
-		}
-		if err := j.cluster.Start(n.Name); err != nil {
-			return err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, metaTime)
-	defer cancel()
-	dialer := link.NewDialer(j.cluster.Secret)
-	defer dialer.Close()
-	records := topology.NewClient(j.cluster.MetaAddrs(), dialer)
-	for i, place := range j.point.Shards {
-		// Served keeps a shard whose restored member is lost from starting empty.
-		for record := (topology.Shard{}); record.Term == 0; {
-			record.Term, record.Served = place.Timeline+1, place.Timeline+1
-			if record, _, err = records.Swap(ctx, i, record); err != nil {
-				return err
-			}
-		}
-	}
+type step func(context.Context) error
+
+// job is one run of the command.
+type job struct {
+	Source
+	Target
+	// check ends any wait with its error.
+	check    func() error
+	label    archive.Label
+	dialer   *link.Dialer
+	topology *topology.Client
+	run      string
+	progress progress
+	// plan is shard 0's, once the restore has begun.
+	plan topology.Restore
+	dsns []string
+}
+
+// await polls until lacking returns no line for the operator, or an error.
+func (j *job) await(ctx context.Context, lacking func(context.Context) (string, error)) error {
 	for {
-		err := oracle.Advance(ctx, dialer, j.cluster.MetaAddrs()[0], uint64(clock.Microseconds()))
-		if err == nil || ctx.Err() != nil {
+		due := j.progress.due()
+		asking, cancel := context.WithTimeout(ctx, askTime)
+		line, err := lacking(asking)
+		if cancel(); line == "" || err != nil {
 			return err
 		}
-		time.Sleep(100 * time.Millisecond) // that node may not have joined yet
+		if due {
+			j.progress.say("%s", line)
+		}
+		if err := j.pause(ctx); err != nil {
+			return err
+		}
 	}
 }
 
-// firstMember returns the directory and the node of a shard's first member.
-func (j *job) firstMember(shard int) (dir string, node local.Node) {
-	for _, node = range j.cluster.Nodes() {
-		if node.Role == health.Shard && node.Shard == shard {
-			break
-		}
+func (j *job) pause(ctx context.Context) error {
+	if !alarm.Sleep(ctx, pollInterval+time.Duration(len(j.topology.Current().Shards))*time.Millisecond) {
+		return fmt.Errorf("%w: run the same command again to go on", context.Cause(ctx))
 	}
-	return j.cluster.NodeDir(node.Name), node
+	return j.check()
+}
+
+// awaitMeta tells an operator who has started nothing yet what the point needs.
+func (j *job) awaitMeta(ctx context.Context) error {
+	line := "Waiting for the meta nodes."
+	// An earlier run's point may be the one to go on with, so a failure counts only later.
+	if point, err := j.Archive.Find(j.Moment); err == nil {
+		line += fmt.Sprintf(" The point needs `shards: %d`, and PostgreSQL %d.", len(point.Shards), j.label.Postgres)
+	}
+	return j.await(ctx, func(context.Context) (string, error) {
+		if j.topology.Current().Revision == 0 {
+			return line, nil
+		}
+		return "", nil
+	})
+}
+
+// begin leaves the same restore in every shard's record.
+func (j *job) begin(ctx context.Context) (err error) {
+	records := make([]topology.Shard, j.topology.Current().Founded)
+	if err := onAll(ctx, len(records), func(ctx context.Context, i int) (err error) {
+		records[i], err = j.topology.Read(ctx, i)
+		return err
+	}); err != nil {
+		return err
+	}
+	last := records[0].Restore
+	differs := func(record topology.Shard) bool { return record.Restore.ID != last.ID }
+	if last.Archive == j.Archive && last.Asked.Equal(j.Moment) && !slices.ContainsFunc(records, differs) {
+		j.plan = last
+		j.progress.say("Going on with the restore of the point at %s.", archive.Stamp(last.Time))
+		return nil
+	}
+	if slices.ContainsFunc(records, func(record topology.Shard) bool { return !record.Unused() }) {
+		return errUsed
+	}
+	point, err := j.Archive.Find(j.Moment)
+	if err != nil {
+		return err
+	}
+	if len(point.Shards) != len(records) {
+		return fmt.Errorf("the point at %s needs `shards: %d`, and the meta nodes have %d: stop all nodes, and start them anew on empty directories",
+			archive.Stamp(point.Time), len(point.Shards), len(records))
+	}
+	clock := timestamp.Timestamp{Tick: point.Tick}.Elapsed() + max(time.Since(point.Time), 0) + lead
+	if (clock + 2*txid.SeriesLife).Seconds() > math.MaxInt32 {
+		return errors.New("this cluster descends from so many restores that its transaction ids have run out")
+	}
+	j.plan = topology.Restore{
+		ID: rand.Text(), Attempt: last.Attempt + 1, Archive: j.Archive, Asked: j.Moment, Time: point.Time, Postgres: j.label.Postgres, Clock: clock,
+	}
+	j.progress.say("Restoring the point at %s.", archive.Stamp(point.Time))
+	return j.changeAll(ctx, func(i int, record *topology.Shard) error {
+		switch {
+		case !record.Unused():
+			return errUsed
+		case record.Restore.Attempt >= j.plan.Attempt && record.Restore.ID != j.plan.ID:
+			return errOvertaken
+		}
+		record.Restore = j.plan
+		record.Restore.Place = point.Shards[i]
+		return nil
+	}, func() { crashpoint.Reach("restore-begun") })
+}
+
+var (
+	errUsed = errors.New("this cluster has already run, and a restore makes a new one: " +
+		"start other nodes on empty directories, the meta nodes too, and the shard nodes with --await-restore")
+	errOvertaken = errors.New("another restore of this cluster has begun")
+)
+
+// changeAll changes every shard's record. Shard 0's comes first, and so decides between two commands.
+func (j *job) changeAll(ctx context.Context, change func(int, *topology.Shard) error, between func()) error {
+	one := func(ctx context.Context, i int) error {
+		record, err := j.topology.Read(ctx, i)
+		for swapped := false; err == nil && !swapped; {
+			if err = change(i, &record); err == nil {
+				record, swapped, err = j.topology.Swap(ctx, i, record)
+			}
+		}
+		return err
+	}
+	if err := one(ctx, 0); err != nil {
+		return err
+	}
+	between()
+	return onAll(ctx, j.topology.Current().Founded-1, func(ctx context.Context, i int) error { return one(ctx, i+1) })
+}
+
+// advanceClock puts the new cluster's ticks above the old one's.
+func (j *job) advanceClock(ctx context.Context) error {
+	try := 0
+	return j.await(ctx, func(ctx context.Context) (string, error) {
+		addrs := j.topology.Metas()
+		if try++; oracle.Advance(ctx, j.dialer, addrs[try%len(addrs)], uint64(j.plan.Clock.Microseconds())) != nil {
+			return "Waiting for the meta nodes.", nil
+		}
+		return "", nil
+	})
+}
+
+// release lets the shards hold elections. Served keeps one from starting with any data but its first member's.
+func (j *job) release(ctx context.Context, timelines []uint64) error {
+	return j.changeAll(ctx, func(i int, record *topology.Shard) error {
+		if record.Restore.ID != j.plan.ID {
+			return errOvertaken
+		}
+		if record.Restore.Pending() {
+			record.Restore.Timeline, record.Term, record.Served = timelines[i], timelines[i], timelines[i]
+		}
+		return nil
+	}, func() { crashpoint.Reach("restore-released") })
 }

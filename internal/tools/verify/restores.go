@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +24,6 @@ func (o *options) archiveKeep() time.Duration { return o.duration + 5*time.Minut
 
 // restoreAll restores the stopped cluster in dir to random moments of the load, one after another.
 func (o *options) restoreAll(ctx context.Context, dir string, load *clients.Load, h *history.History, end history.Time) error {
-	slog.SetLogLoggerLevel(slog.LevelWarn) // PostgreSQL's log comes here
 	random := rand.New(rand.NewPCG(o.seed, 1<<62))
 	first := max(end-o.archiveKeep(), 0)
 	for len(h.Restores) < o.restores {
@@ -50,10 +48,8 @@ func (o *options) restoreAll(ctx context.Context, dir string, load *clients.Load
 
 func (o *options) restoreTo(ctx context.Context, dir string, load *clients.Load, moment history.Time) (r history.Restore, err error) {
 	target := filepath.Join(dir, "restored")
-	cluster, at, err := restore.Run(ctx, restore.Options{
-		Archive: archiveIn(dir), Moment: load.Began().Add(moment), Dir: target,
-		Spec: local.Spec{Replicas: 1, Gateways: 1, Port: o.spec.Port, PostgresBin: o.spec.PostgresBin, ShardFlags: []string{"--shared-buffers=32MB"}},
-	})
+	cluster, at, err := restore.RunLocal(ctx, restore.Source{Archive: archiveIn(dir), Moment: load.Began().Add(moment)}, target,
+		local.Spec{Replicas: 1, Gateways: 1, Port: o.spec.Port, PostgresBin: o.spec.PostgresBin, ShardFlags: []string{"--shared-buffers=32MB"}})
 	if err != nil {
 		return r, err
 	}
@@ -62,9 +58,6 @@ func (o *options) restoreTo(ctx context.Context, dir string, load *clients.Load,
 			err = os.RemoveAll(target)
 		}
 	}()
-	if err := cluster.Up(ctx); err != nil {
-		return r, err
-	}
 	servers, err := client.ParseServers(cluster.DSNs())
 	if err != nil {
 		return r, err

@@ -1,0 +1,41 @@
+package topology
+
+import (
+	"time"
+
+	"github.com/sluicedb/sluice/internal/archive"
+)
+
+// Restore is in the record of each shard of a cluster that comes from an archive; see package restore.
+type Restore struct {
+	// ID is the same on all shards, and Attempt rises whenever the command begins anew.
+	ID      string `json:"id"`
+	Attempt uint64 `json:"attempt"`
+	// Asked is the moment that the operator gave, and Time that of the point which was found for it.
+	Archive archive.Dir `json:"archive"`
+	Asked   time.Time   `json:"asked"`
+	Time    time.Time   `json:"time"`
+	// Place is this shard's part of that point, and Postgres the archive's major version.
+	Place    archive.Place `json:"place"`
+	Postgres int           `json:"postgres"`
+	// Clock is for how long the new cluster counts as having run.
+	Clock time.Duration `json:"clock"`
+	// Timeline is zero until all shards are settled. Then it is the one on which this shard's first member is.
+	Timeline uint64 `json:"timeline,omitempty"`
+}
+
+// Pending reports whether the shard must not serve yet.
+func (r Restore) Pending() bool { return r.ID != "" && r.Timeline == 0 }
+
+// Done reports whether the shard has been restored, and may have served since.
+func (r Restore) Done() bool { return r.Timeline != 0 }
+
+// Unused reports whether no member has ever taken part in an election, so that a restore can lose nothing.
+func (s Shard) Unused() bool {
+	for _, m := range s.Members {
+		if m.Incarnation != 0 {
+			return false
+		}
+	}
+	return s.Term == 0
+}

@@ -1,0 +1,63 @@
+# Restoring onto many machines
+
+## Problem
+
+`sluice restore` ran every shard's PostgreSQL in its own process, on one machine, and the other members then copied the first. A cluster that needs shards does not fit there. A kill lost all the work, and nothing showed progress. [archive](archive.md) has what a point is, and why prepared transactions are finished before any shard serves.
+
+`internal/restore` lists the steps. The options below were weighed by reasoning, unless they have figures.
+
+## How empty nodes wait
+
+| Option | Why not |
+| --- | --- |
+| Let them found a cluster, and have the restore replace it if it looks empty | The command would then be able to destroy a cluster, and clients could write in between. |
+| Start the meta nodes, the command and the shard nodes in that order | It works, and is safe, but a unit that starts early founds its shard. |
+| Meta nodes without `shards` wait for the command to give it | A forgotten flag would hang in place of failing, and the operator needs the number anyway, to start the nodes. |
+| **`await-restore` on shard nodes** | Chosen. It only keeps a shard from being founded. |
+
+Safety does not rest on the flag. The command writes a record only while no member has enrolled, and a member enrols only while no restore is pending, both by a swap of that record.
+
+The archive's own secret is refused. Nodes tell clusters apart by nothing else, so an old member that came back under the same names would join with a history that has the same timeline numbers.
+
+## Who recovers
+
+| Option | |
+| --- | --- |
+| The first member, and the others copy it | As before. The shard cannot serve until one copy is complete, since its first commit needs a standby. One machine then sends the data twice, uncompressed. |
+| **All members, and only the first is promoted** | Chosen. The others stand exactly at the fork, and follow as after any failover. It reads the archive three times. A standby site needs the same. |
+
+The price is that the other two hold a state that must never serve. The record's `Served` is the first member's timeline, so the election already calls them outdated, and `accept-loss` is not offered. If the first loses its disk between the release and its first commit, the restore must be made again. Closing that window would take replication before the release, and then rewinds for a first member that begins again.
+
+## Kills
+
+Until the release nothing exists that the archive could not give again, and outcome rows are only read. Raising a watermark deletes none: only a serving primary purges. So the command keeps no stages. After any failure it goes through all steps again, and a member skips what its directory's mark says is done. That also covers a replaced disk, which recorded stages would have had to undo.
+
+- A first member that is killed after its promotion is promoted again, onto a further timeline. So the term is written last, from what it reports.
+- The mark says "promoted" before the promotion. A directory with that mark is discarded at the release, since it could win the election.
+- Shard 0's record is written first, both at the beginning and at the release, and attempts only rise. So of two commands one fails, before it has released anything.
+- The record has the moment as it was asked for, so a second run with `latest` keeps its point.
+- A fetch that is cut short begins again. The base backup is one compressed stream with one checksum.
+
+`restore/machines.py` archived the ticket sale across a split, and restored it onto three network namespaces, with a kill at each of nine stages. The point had prepared transactions with both fates. All seven invariants held, and the witness's commits were exactly a prefix between those acknowledged and those begun before the point. The machine was overloaded, so that was only 4,777 orders and 252 witnesses.
+
+## For a standby site
+
+`--follow` is not built. It would move `Place` forward in the records, and have a member add WAL and replay again. The release is then `promote`. Missing are fetching in pieces, the mark across a split, and pruning.
+
+## Keeping up with many shards
+
+**Pruning.** `BenchmarkPruning` has 64 shards in a mock store that answers after 25 ms. A busy shard adds about one object a second.
+
+| Way | Objects a second | |
+| --- | --- | --- |
+| One request at a time | 36 | As before. |
+| `DeleteObjects`, a thousand keys at a time | not built | Some stores lack it, and for Google's the library deletes one by one. It would have been a second path. |
+| **32 files at a time, across shards** | 1,099 | Chosen. Amazon allows 3,500 writes a second for a prefix, which the WAL needs too. |
+
+Files of points still go one by one, since a gap among them counts as damage.
+
+**Uploads.** The library's `PutObject` gives an upload up when a part has failed three times, and for Google's host it refuses a checksum without a size. Google's manual says that its multipart uploads are compatible with Amazon's. So `upload.go` sends the parts itself, and repeats each for five minutes. Dropping the checksum for Google would have left one request for up to 5 TiB. Only the first request is not repeated, so that a member which cannot reach the store is passed over at once.
+
+**Connections.** Shard 0's primary looks for all shards' files at once each second, and the transport kept 16 idle connections. The rest would have been opened anew, with TLS, every second. That is by reading.
+
+No test ran against Amazon's or Google's store, and none with 64 real shards.
