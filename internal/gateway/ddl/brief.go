@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -157,12 +158,8 @@ func (c *change) awaitCalm(u users, rest time.Duration, deadline time.Time, prep
 
 // briefly runs a transaction that locks tables, as the client's statement. Prepare, unless nil, comes before each try.
 func (c *change) briefly(options txn.Options, u users, prepare func() error, work func(*change) error) error {
-	impatient, deadline := *c, time.Time{}
-	if impatient.Options.LockTimeout = briefPatience; c.Options.LockTimeout > 0 {
-		impatient.Options.LockTimeout = min(briefPatience, c.Options.LockTimeout)
-	}
-	options.Role, options.ReadOnly, options.RetryTimeout = c.Options.Role, c.Options.ReadOnly, 2*briefPatience
-	options.Settings = c.Options.Settings.With("lock_timeout", strconv.FormatInt(impatient.Options.LockTimeout.Milliseconds(), 10))
+	var deadline time.Time
+	options.Role, options.Settings, options.ReadOnly, options.RetryTimeout = c.Options.Role, c.Options.Settings, c.Options.ReadOnly, 2*briefPatience
 	if prepare != nil && c.Options.LockTimeout > 0 { // that is no wait for a lock
 		if err := prepare(); err != nil {
 			return err
@@ -175,13 +172,22 @@ func (c *change) briefly(options txn.Options, u users, prepare func() error, wor
 		if err := c.awaitCalm(u, rest, deadline, prepare); err != nil {
 			return err
 		}
-		err := impatient.onBehalf(options, func(own *change) error {
+		var locked time.Time
+		err := c.onBehalf(options, func(own *change) error {
 			statement := c.Statement
 			statement.Txn, statement.Options = own.Txn, own.Options
 			own.Statement = statement
 			defer func() { options.FirstAttempt = own.Txn.Attempt().N + 1 }()
+			if err := own.lock(); err != nil { // only other DDL queues behind this
+				return err
+			}
+			patience := min(briefPatience, cmp.Or(c.Options.LockTimeout, briefPatience))
+			own.Txn.SetLockTimeout(patience)
+			own.Txn.SetSettings(options.Settings.With("lock_timeout", strconv.FormatInt(patience.Milliseconds(), 10)))
+			locked = time.Now()
 			return work(own)
 		})
+		slog.Info("a change of placement has asked for its tables' locks", "took", time.Since(locked).Round(time.Millisecond), "error", err)
 		restart, restarts := errors.AsType[*attempt.RestartError](err)
 		switch {
 		case err == nil:

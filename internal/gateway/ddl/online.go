@@ -152,9 +152,6 @@ func (c *change) makeTwins(moves []*twin.Move) error {
 		onFirst, onOthers = append(onFirst, one), append(onOthers, other)
 	}
 	err := c.briefly(txn.Options{Level: txn.ReadCommitted}, writersOf(moves), nil, func(own *change) error {
-		if err := own.lock(); err != nil || moves == nil {
-			return err
-		}
 		if slices.ContainsFunc(moves, func(m *twin.Move) bool { return !m.Fits(own.before) }) {
 			return errOvertaken()
 		}
