@@ -66,6 +66,17 @@ func TestOversizedStatementCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAMoveWithoutRoomCostsOnlyItself(t *testing.T) {
+	d := startOnSmallDisks(t, 1000, "--max-wal-mb=32")
+	d.Run("CREATE TABLE report AS SELECT g, repeat(md5(g::text), 58) FROM generate_series(1, 80000) g")
+	d.Heal(t)
+	d.leave(d.Primary(t, 0).Name, 200)
+	d.Fails("53100", "SELECT create_distributed_table_concurrently('report', 'g')")
+	d.awaitCommit()
+	d.Await("0", "SELECT count(*) FROM pg_class WHERE relname ~ '^twin_[0-9a-f]{16}'")
+	d.Want("80000", "SELECT count(*) FROM report")
+}
+
 // Each sort is within its own limit, and holds its file while the disk's room goes.
 func TestSortsTogetherLeaveTheReserve(t *testing.T) {
 	d := startOnSmallDisks(t, 2000, "--max-wal-mb=32")

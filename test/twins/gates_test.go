@@ -12,13 +12,14 @@ type step struct{ name, function, condition string }
 
 var (
 	making    = step{"making", "make_twins", "true"}
+	logging   = step{"logging", "start_log", "true"}
 	starting  = step{"starting", "read_rows", "true"}
 	copying   = step{"copying", "read_rows", "EXISTS (SELECT FROM sluice.twins t WHERE copied > '(0,0)' AND NOT sluice.is_own(t.tableoid, t.ctid, t.xmin))"}
 	indexing  = step{"indexing", "index_twin", "true"}
 	following = step{"following", "take_changes", "true"}
 	switching = step{"switching", "swap_twin", "true"}
 	clearing  = step{"clearing", "drop_twins", "true"}
-	steps     = []step{making, starting, copying, indexing, following, switching, clearing}
+	steps     = []step{making, logging, starting, copying, indexing, following, switching, clearing}
 )
 
 func (s scene) gate(at step) string { return filepath.Join(s.cluster.Dir, "gate-"+at.name) }

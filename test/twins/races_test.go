@@ -106,6 +106,7 @@ var rivalDDL = []string{
 	"CREATE PUBLICATION p%d FOR TABLE accounts",
 	"CREATE VIEW v%d AS SELECT id FROM accounts",
 	"CREATE INDEX CONCURRENTLY i%d ON accounts (region)",
+	"DO $$ BEGIN CREATE TABLE d%d (id int); COMMENT ON TABLE accounts IS ''; END $$",
 	"REINDEX TABLE accounts -- %d",
 	"REINDEX TABLE CONCURRENTLY accounts -- %d",
 	"VACUUM FULL accounts -- %d",

@@ -125,8 +125,9 @@ func TestAMoveAsksForNoLockBesideALongTransaction(t *testing.T) {
 	s.addGates()
 	s.RunEach("CREATE TABLE t (a int, b int)", "SELECT create_distributed_table('t', 'a')", "INSERT INTO t SELECT g, -g FROM generate_series(1, 30) g")
 	long, other := s.cluster.Session(t, 0), s.cluster.Session(t, 0)
+	long.Run("BEGIN; LOCK t IN ROW SHARE MODE")
 	open, wait := s.startHeld(following, "alter_distributed_table('t', 'b')")
-	long.Run("BEGIN; DELETE FROM t WHERE a <= 10")
+	long.Run("DELETE FROM t WHERE a <= 10")
 	open()
 	other.Run("SET lock_timeout = '1ms'")
 	for i := range 10 { // the move still follows the log

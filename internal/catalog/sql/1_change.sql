@@ -36,7 +36,7 @@ BEGIN
   END IF;
   UPDATE sluice.layout SET halves = '{}' WHERE halves <> '{}'; -- DDL has waited for a split to finish
   PERFORM sluice.show_caches();
-  IF kind <> 'statement' THEN
+  IF kind NOT IN ('statement', 'rehearsal') THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
   END IF;
@@ -51,6 +51,10 @@ CREATE FUNCTION sluice.reconcile(token bytea) RETURNS void LANGUAGE plpgsql :PRI
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM pg_sluice.check_import_fence();
+  IF sluice.changing() = 'rehearsal' THEN -- it is only described, and then rolled back
+    PERFORM sluice.inherit_placement(), sluice.guard_additive();
+    RETURN;
+  END IF;
   PERFORM sluice.refuse(format('%I would be unlogged or temporary, which is not supported', relname),
       'Use an ordinary table or sequence. Unlogged data would be lost at each failover, and sessions share backends.')
     FROM pg_class WHERE oid >= 16384 AND relpersistence <> 'p' AND relkind NOT IN ('i', 't');

@@ -27,6 +27,14 @@ BEGIN
   END IF;
 END $$;
 
+-- A rehearsal only changes labels, so the table's users need not wait for it.
+CREATE FUNCTION pg_sluice.lock_placed(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF sluice.changing() <> 'rehearsal' THEN
+    EXECUTE format('LOCK TABLE %s', target);
+  END IF;
+END $$;
+
 -- Makes a plain table distributed by key or, without one, a reference table. The gateway then moves its rows.
 CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false, caller sluice.caller DEFAULT current_user)
 RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -38,7 +46,7 @@ BEGIN
   IF relation.relkind NOT IN ('r', 'p') THEN
     RAISE wrong_object_type USING MESSAGE = format('"%s" is not a table', relation.relname);
   END IF;
-  EXECUTE format('LOCK TABLE %s', target);
+  PERFORM pg_sluice.lock_placed(target);
   IF key IS NOT NULL THEN
     SELECT attnum INTO part FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
       AND (attname = key OR quote_ident(attname) = key OR attname = lower(key)) ORDER BY attname <> key LIMIT 1;
@@ -90,18 +98,18 @@ DECLARE
   family oid[];
 BEGIN
   PERFORM sluice.check_declaration((SELECT relowner FROM pg_class WHERE oid = target), 'table ' || target, caller);
-  IF sluice.changing() <> 'statement' THEN
+  IF sluice.changing() NOT IN ('statement', 'rehearsal') THEN
     PERFORM sluice.refuse('a placement cannot be changed from inside a block, a function or a query', 'Call it in a SELECT of its own.');
   END IF;
   PERFORM sluice.refuse(format('%s must be placed in the same way as its parent %s', target, inhparent::regclass), 'Change the parent; its partitions and children follow.')
     FROM pg_inherits WHERE inhrelid = target;
-  EXECUTE format('LOCK TABLE %s', target);
+  PERFORM pg_sluice.lock_placed(target);
   family := ARRAY(WITH RECURSIVE tree (member) AS (SELECT target::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member) TABLE tree);
   DELETE FROM pg_seclabel WHERE objoid = ANY (family) AND classoid = 'pg_class'::regclass AND provider = 'sluice';
   IF NOT FOUND THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format('table %s is not distributed', target);
   END IF;
-  PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgrelid = ANY (family) AND tgfoid = 'sluice.misplaced'::regproc;
+  PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgrelid = ANY (family) AND tgfoid = 'sluice.misplaced'::regproc AND sluice.changing() <> 'rehearsal';
 END $$;
 
 -- Foreign keys hold under any placement, so nothing cascades.

@@ -112,29 +112,47 @@ CREATE FUNCTION pg_sluice.await_last_step(twin name) RETURNS void LANGUAGE sql A
 $$;
 
 -- Gives a table its twin, and one for each key. Those are an object with the columns of their entries by id.
-CREATE FUNCTION sluice.make_twins(target regclass, built oid, twin name, keys jsonb, logs boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :EXACT AS $$
+CREATE FUNCTION sluice.make_twins(target regclass, built oid, twin name, keys jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :EXACT AS $$
 DECLARE
   k record;
 BEGIN
   PERFORM sluice.authorize(token), pg_sluice.await_last_step(twin);
+  IF EXISTS (SELECT FROM sluice.twins WHERE name = twin) THEN
+    RETURN;
+  END IF;
   PERFORM sluice.refuse(format('%s cannot change its placement, because its column %I is virtual', target, attname), 'Drop the column, and add it again afterwards.')
     FROM pg_attribute WHERE attrelid = target AND attgenerated = 'v';
-  INSERT INTO sluice.twins VALUES (twin, target, built, NULL, NULL, pg_sluice.make_twin(twin, target));
+  INSERT INTO sluice.twins VALUES (twin, target, built, NULL, pg_sluice.facts(target), pg_sluice.make_twin(twin, target));
   FOR k IN SELECT * FROM jsonb_each_text(keys) LOOP
     EXECUTE format('CREATE TABLE sluice.model (%s) USING heap', k.value);
     INSERT INTO sluice.twins VALUES (twin || '_' || k.key, target, built, k.key, NULL, pg_sluice.make_twin((twin || '_' || k.key)::name, 'sluice.model'::text::regclass));
     DROP TABLE sluice.model;
   END LOOP;
+  PERFORM sluice.give_identities(), sluice.make_runners();
+END $$;
+
+-- Has a table's writes on this shard logged. It waits for those that are under way.
+CREATE FUNCTION sluice.start_log(twin name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+DECLARE
+  target regclass;
+  k record;
+BEGIN
+  PERFORM sluice.authorize(token), pg_sluice.await_last_step(twin);
+  PERFORM FROM sluice.twins WHERE name = twin FOR UPDATE; -- or the triggers could outlast it
+  target := (pg_sluice.hold_twin(twin, true)).relation;
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.logs_changes'::regproc AND tgargs = twin::text::bytea || decode('00', 'hex')) THEN
+    RETURN;
+  END IF;
   FOR k IN SELECT event, concat_ws(', ', CASE event WHEN 'INSERT' THEN 'NULL, NULL' ELSE 'OLD.ctid, pg_sluice.row_image(OLD.*)' END,
-    CASE event WHEN 'DELETE' THEN 'NULL, NULL' ELSE 'NEW.ctid, pg_sluice.row_image(NEW.*)' END) AS images FROM unnest('{INSERT, UPDATE, DELETE}'::text[]) event WHERE logs
+    CASE event WHEN 'DELETE' THEN 'NULL, NULL' ELSE 'NEW.ctid, pg_sluice.row_image(NEW.*)' END) AS images FROM unnest('{INSERT, UPDATE, DELETE}'::text[]) event
   LOOP
-    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (pg_sluice.log_change(%L, %s)) EXECUTE FUNCTION pg_sluice.logs_changes()',
+    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (pg_sluice.log_change(%L, %s)) EXECUTE FUNCTION pg_sluice.logs_changes(%4$L)',
       ' sluice logs ' || k.event, k.event, target, twin, k.images);
   END LOOP;
   WITH hidden AS (UPDATE pg_trigger SET tgisinternal = true, tgenabled = 'A' WHERE tgrelid = target AND tgfoid = 'pg_sluice.logs_changes'::regproc RETURNING oid)
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE hidden) AND deptype = 'n';
+  PERFORM pg_sluice.hold_twin(twin, true);
   UPDATE sluice.twins SET facts = pg_sluice.facts(target) WHERE name = twin;
-  PERFORM sluice.give_identities(), sluice.make_runners();
 END $$;
 
 -- Each step begins with this. It fails unless the table is as it was. One that reads the table also keeps it so.

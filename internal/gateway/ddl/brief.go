@@ -35,23 +35,27 @@ func isOutage(err error) bool {
 	return err != nil && (passes(err) || sqlerr.From(err).Code == sqlerr.CodeOverloaded)
 }
 
+// runParts is sendParts for a transaction that changes no schema, and whose parts say what they touch.
+func (c *change) runParts(parts []txn.Statement) ([][]byte, error) {
+	run, err := c.start(parts)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := readAll(run, len(parts))
+	return messages, tidy(err, false)
+}
+
 // take runs a step in a transaction that only concerns twins. Whether one has committed is no matter for the client.
 func (c *change) take(step twin.Step) (more bool, err error) {
 	for began := time.Now(); ; time.Sleep(shortestRest) {
 		patient := *c
 		patient.Options.LockTimeout = 0
 		err = patient.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role}, func(own *change) (err error) {
-			more, err = step(func(parts []txn.Statement) ([][]byte, error) {
-				run, err := own.start(parts)
-				if err != nil {
-					return nil, err
-				}
-				return readAll(run, len(parts))
-			})
+			more, err = step(own.runParts)
 			return err
 		})
 		if !isOutage(err) {
-			return more, tidy(err, false)
+			return more, err
 		} else if time.Since(began) > outagePatience {
 			return false, sqlerr.New("55000", "the rows could not be moved for %s: %s", outagePatience, sqlerr.From(err).Message)
 		}
@@ -87,27 +91,21 @@ func (c *change) askAll(shards []int, s shardwire.Statement) (rows [][][][]byte,
 
 // users says whom a transaction's locks will wait for: those who use some tables, or only those who write them.
 type users struct {
-	tables  []catalog.Name
+	shards  []int
+	tables  []*catalog.Relation
 	writers bool
 }
-
-// writersOf returns those of the moves' tables.
-func writersOf(moves []*twin.Move) (u users) {
-	for _, m := range moves {
-		u.tables = append(u.tables, catalog.Name{Schema: m.From.Schema, Name: m.From.Name})
-	}
-	u.writers = true
-	return u
-}
-
-func usersOf(moves []*twin.Move) users { return users{tables: writersOf(moves).tables} }
 
 // look returns a name for each of their open transactions. With clearing, it ends autovacuum's work on those tables, as a wait for a lock would.
 func (c *change) look(u users, clearing bool) (names []string, err error) {
 	if u.tables == nil {
 		return nil, nil
 	}
-	found, err := c.askAll(c.all(), privileged("table_users", asJSON(u.tables), strconv.FormatBool(u.writers), strconv.FormatBool(clearing)))
+	var tables []catalog.Name
+	for _, r := range u.tables {
+		tables = append(tables, catalog.Name{Schema: r.Schema, Name: r.Name})
+	}
+	found, err := c.askAll(u.shards, privileged("table_users", asJSON(tables), strconv.FormatBool(u.writers), strconv.FormatBool(clearing)))
 	for shard, rows := range found {
 		for _, row := range rows {
 			names = append(names, fmt.Sprint(shard, " ", string(row[0])))
@@ -147,7 +145,7 @@ func (c *change) awaitCalm(u users, rest time.Duration, deadline time.Time, prep
 		}
 		if names != nil && time.Since(logged) > longestRest {
 			logged = time.Now()
-			slog.Info("a change of placement waits for long transactions to end", "table", u.tables[0].String(), "waited", time.Since(began).Round(time.Second))
+			slog.Info("a change of placement waits for long transactions to end", "table", u.tables[0].QualifiedName(), "waited", time.Since(began).Round(time.Second))
 		}
 		pause := min(max(time.Since(began)/8, shortestRest), briefPatience/2)
 		if _, err := c.askAll(first, sql("SELECT pg_catalog.pg_sleep($1)", fmt.Sprint(pause.Seconds()))); err != nil {
@@ -156,7 +154,15 @@ func (c *change) awaitCalm(u users, rest time.Duration, deadline time.Time, prep
 	}
 }
 
-// briefly runs a transaction that locks tables, as the client's statement. Prepare, unless nil, comes before each try.
+// hurry has the transaction's later waits for locks end after briefPatience.
+func (c *change) hurry() {
+	patience := min(briefPatience, cmp.Or(c.Options.LockTimeout, briefPatience))
+	c.Txn.SetLockTimeout(patience)
+	c.Txn.SetSettings(c.Options.Settings.With("lock_timeout", strconv.FormatInt(patience.Milliseconds(), 10)))
+}
+
+// briefly runs a transaction that may lock tables, as the client's statement. Prepare, unless nil, comes before each try.
+// Unless it has the client's id, it must be harmless to commit twice.
 func (c *change) briefly(options txn.Options, u users, prepare func() error, work func(*change) error) error {
 	var deadline time.Time
 	options.Role, options.Settings, options.ReadOnly, options.RetryTimeout = c.Options.Role, c.Options.Settings, c.Options.ReadOnly, 2*briefPatience
@@ -172,28 +178,25 @@ func (c *change) briefly(options txn.Options, u users, prepare func() error, wor
 		if err := c.awaitCalm(u, rest, deadline, prepare); err != nil {
 			return err
 		}
-		var locked time.Time
+		var began time.Time
 		err := c.onBehalf(options, func(own *change) error {
 			statement := c.Statement
 			statement.Txn, statement.Options = own.Txn, own.Options
 			own.Statement = statement
 			defer func() { options.FirstAttempt = own.Txn.Attempt().N + 1 }()
-			if err := own.lock(); err != nil { // only other DDL queues behind this
-				return err
-			}
-			patience := min(briefPatience, cmp.Or(c.Options.LockTimeout, briefPatience))
-			own.Txn.SetLockTimeout(patience)
-			own.Txn.SetSettings(options.Settings.With("lock_timeout", strconv.FormatInt(patience.Milliseconds(), 10)))
-			locked = time.Now()
+			began = time.Now()
 			return work(own)
 		})
-		slog.Info("a change of placement has asked for its tables' locks", "took", time.Since(locked).Round(time.Millisecond), "error", err)
+		if u.tables != nil && (err != nil || !u.writers) {
+			slog.Info("a change of placement has asked for its locks", "table", u.tables[0].QualifiedName(), "took", time.Since(began).Round(time.Millisecond), "error", err)
+		}
 		restart, restarts := errors.AsType[*attempt.RestartError](err)
 		switch {
 		case err == nil:
 			return nil
 		case errors.Is(err, errBehind), sqlerr.From(err).Code == "55P03":
 			served = time.Now()
+		case sqlerr.From(err).Code == sqlerr.CodeUnknown && options.ID.Session == 0:
 		case restarts && restart.Cause == attempt.Permanent, !restarts && sqlerr.From(err).Code != sqlerr.CodeOverloaded, time.Since(served) > outagePatience:
 			return err
 		}

@@ -71,6 +71,8 @@ type kind string
 
 const (
 	single kind = "statement"
+	// rehearsal only changes placements' labels, locks no table, and is never committed.
+	rehearsal kind = "rehearsal"
 	// block runs code, which may take different paths on different shards.
 	block kind = "block"
 	// roles has its role's right to create roles.

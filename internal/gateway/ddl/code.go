@@ -54,7 +54,9 @@ func (c *change) runCode(source string) error {
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
 		return c.explainRowTest(c.explainUnmoved(c.explainForeignKey(c.everywhere(block))))
 	}
-	c.replaces = replacesPlacement(c.Tree)
+	if c.replaces = replacesPlacement(c.Tree); c.stage == rehearsing {
+		return c.everywhere(rehearsal)
+	}
 	return c.everywhere(single)
 }
 

@@ -80,13 +80,7 @@ func (c *change) fillShard(cat *catalog.Catalog, key catalog.TableKey, shard int
 	for page := int64(0); page == 0 || page < began.Pages; page += fillPages {
 		err := c.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role, Settings: c.Options.Settings}, func(own *change) error {
 			own.shards = cat.Shards
-			checker := globalkey.Checker{Catalog: cat, Building: true, Run: func(parts []txn.Statement) ([][]byte, error) {
-				run, err := own.start(parts)
-				if err != nil {
-					return nil, err
-				}
-				return readAll(run, len(parts))
-			}}
+			checker := globalkey.Checker{Catalog: cat, Building: true, Run: own.runParts}
 			extent, err := checker.Fill(key, shard, page, page+fillPages)
 			if page == 0 {
 				began = extent

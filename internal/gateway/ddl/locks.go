@@ -141,6 +141,25 @@ func (c *change) awaitLocks(busy int, locks string) (err error) {
 	return c.do(c.all(), wait, release)
 }
 
+// lockAhead keeps all others from those of some tables that are still there. A statement that follows then has to run only once.
+func (c *change) lockAhead(tables []*catalog.Relation) error {
+	locks := []tableLock{}
+	for _, known := range tables {
+		if r := c.before.RelationByOID(known.OID); r != nil {
+			const mode = "AccessExclusiveLock"
+			locks, c.took = append(locks, tableLock{Name: r.QualifiedName(), Mode: mode}), append(c.took, Lock{OID: r.OID, Mode: mode})
+		}
+	}
+	busy, err := c.tryLocks(c.all(), asJSON(locks), savepoint)
+	switch {
+	case err != nil:
+		return err
+	case busy < 0:
+		return c.do(c.all(), release)
+	}
+	return c.awaitLocks(busy, asJSON(locks))
+}
+
 // hasRights reports whether the transaction may keep the schema locked.
 func (c *change) hasRights(throughCode bool) (bool, error) {
 	if c.locked || c.before.Changed {

@@ -46,7 +46,7 @@ func (c *change) placeOnline() error {
 	if _, err := c.ask(sql("SELECT")); err != nil { // it checks the schema's version
 		return err
 	}
-	moves, err := c.rehearse()
+	moves, locked, err := c.rehearse()
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (c *change) placeOnline() error {
 	}
 	defer c.keepScaffolds(owner, tables)()
 	if err = c.fillTwins(moves); err == nil {
-		err = c.switchOver(moves)
+		err = c.switchOver(moves, locked)
 	}
 	if err != nil {
 		for _, table := range tables {
@@ -94,8 +94,8 @@ func (c *change) vacuumMoved(moves []*twin.Move) {
 // errRehearsed ends a statement that has only been tried on shard 0.
 var errRehearsed = errors.New("the statement has been rehearsed")
 
-// rehearse returns the moves that the statement would need, or its refusal.
-func (c *change) rehearse() (moves []*twin.Move, err error) {
+// rehearse returns the moves that the statement would need and the tables that it would lock, or its refusal.
+func (c *change) rehearse() (moves []*twin.Move, locked []*catalog.Relation, err error) {
 	var tried *change
 	var forced bool
 	err = c.briefly(txn.Options{Level: txn.ReadCommitted}, users{}, nil, func(own *change) (err error) {
@@ -112,9 +112,10 @@ func (c *change) rehearse() (moves []*twin.Move, err error) {
 		return cmp.Or(err, errRehearsed)
 	})
 	if !errors.Is(err, errRehearsed) {
-		return nil, err
+		return nil, nil, err
 	}
-	return moves, c.review(tried.before, tried.after, forced, c.askAside)
+	c.before = tried.before
+	return moves, concerned(tried.before, tried.after), c.review(tried.before, tried.after, forced, c.askAside)
 }
 
 func (c *change) fillTwins(moves []*twin.Move) error {
@@ -145,21 +146,36 @@ func logMove(m *twin.Move, stage string) {
 	slog.Info("changing a table's placement", "table", m.Table.QualifiedName(), "stage", stage)
 }
 
+// makeTwins also starts the logs. No shard's depends on another's, so it locks the tables on one shard at a time.
 func (c *change) makeTwins(moves []*twin.Move) error {
-	var onFirst, onOthers []shardwire.Statement
+	var makes []shardwire.Statement
+	var tables []*catalog.Relation
 	for _, m := range moves {
-		one, other := m.Make()
-		onFirst, onOthers = append(onFirst, one), append(onOthers, other)
+		makes, tables = append(makes, m.Make()), append(tables, m.From)
 	}
-	err := c.briefly(txn.Options{Level: txn.ReadCommitted}, writersOf(moves), nil, func(own *change) error {
+	err := c.briefly(txn.Options{Level: txn.ReadCommitted}, users{}, nil, func(own *change) error {
+		if err := own.lock(); err != nil {
+			return err
+		}
 		if slices.ContainsFunc(moves, func(m *twin.Move) bool { return !m.Fits(own.before) }) {
 			return errOvertaken()
 		}
 		own.narrow = true
-		return own.apply(single, onFirst, onOthers)
+		return own.apply(single, makes, makes)
 	})
-	if err != nil && sqlerr.From(err).Code == sqlerr.CodeUnknown {
-		return nil // the next step finds the twins, or fails
+	for shard := 0; shard < c.before.Shards && err == nil; shard++ {
+		var starts []txn.Statement
+		for _, m := range moves {
+			starts = append(starts, m.StartLog(shard)...)
+		}
+		if starts == nil {
+			break
+		}
+		err = c.briefly(txn.Options{Level: txn.ReadCommitted}, users{[]int{shard}, tables, true}, nil, func(own *change) error {
+			own.hurry()
+			_, err := own.runParts(starts)
+			return err
+		})
 	}
 	return err
 }
@@ -183,10 +199,17 @@ func (c *change) catchUp(moves []*twin.Move) error {
 	return nil
 }
 
-func (c *change) switchOver(moves []*twin.Move) error {
+func (c *change) switchOver(moves []*twin.Move, locked []*catalog.Relation) error {
 	warnings := c.messages
-	return c.briefly(c.concluding(), usersOf(moves), func() error { return c.catchUp(moves) }, func(own *change) error {
+	return c.briefly(c.concluding(), users{c.all(), locked, false}, func() error { return c.catchUp(moves) }, func(own *change) error {
 		own.stage, own.moves = switching, moves
+		if err := own.lock(); err != nil { // only other DDL queues behind this
+			return err
+		}
+		own.hurry()
+		if err := own.lockAhead(locked); err != nil {
+			return err
+		}
 		if err := own.runCode(c.SQL); err != nil {
 			return err
 		}

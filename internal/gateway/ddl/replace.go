@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -59,6 +60,35 @@ func (c *change) planMoves() (moves []*twin.Move, err error) {
 	}
 	slices.SortFunc(moves, func(a, b *twin.Move) int { return cmp.Compare(a.Table.OID, b.Table.OID) })
 	return moves, nil
+}
+
+// concerned returns the tables that a change of placements locks: those, and both ends of each foreign key whose triggers change.
+func concerned(before, after *catalog.Catalog) (tables []*catalog.Relation) {
+	watch := func(r *catalog.Relation, key string) string {
+		if x := r.CrossingOf(key); x != nil {
+			return x.ID
+		}
+		return ""
+	}
+	oids := map[uint32]bool{}
+	for _, old := range before.Relations() {
+		r := after.RelationByOID(old.OID)
+		if r == nil {
+			continue
+		}
+		if !placedAlike(old, r) {
+			oids[r.OID] = true
+		}
+		for _, k := range r.ForeignKeys {
+			if watch(old, k.Name) != watch(r, k.Name) {
+				oids[r.OID], oids[k.Parent] = true, true
+			}
+		}
+	}
+	for _, oid := range slices.Sorted(maps.Keys(oids)) {
+		tables = append(tables, before.RelationByOID(oid))
+	}
+	return tables
 }
 
 // checkReplaced refuses a new placement for a table that a declared function uses, since nothing proves where that finds its rows.
@@ -126,11 +156,7 @@ func (c *change) fillLocked(m *twin.Move) error {
 	if err := c.seeAllRows(m.Table, c.all()); err != nil {
 		return err
 	}
-	onFirst, onOthers := m.Make()
-	if err := c.do(first, onFirst); err != nil {
-		return err
-	}
-	if err := c.do(c.others(), onOthers); err != nil {
+	if err := c.do(c.all(), m.Make()); err != nil {
 		return err
 	}
 	_, err := m.Copy(c.sendTidily, func() bool { return true })

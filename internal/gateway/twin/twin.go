@@ -21,11 +21,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -100,17 +100,22 @@ func (m *Move) Same(other *Move) bool {
 		slices.EqualFunc(m.keys, other.keys, func(a, b catalog.TableKey) bool { return a.ID == b.ID })
 }
 
-// Make returns the statements that make the twins, on shard 0 and on the others.
-func (m *Move) Make() (onFirst, onOthers shardwire.Statement) {
+// Make returns the statement that makes the twins on a shard.
+func (m *Move) Make() shardwire.Statement {
 	columns := map[string]string{}
 	for _, k := range m.keys {
 		columns[k.ID] = globalkey.EntryColumns(k)
 	}
 	described, _ := json.Marshal(columns) // cannot fail for this type
-	on := func(source bool) shardwire.Statement {
-		return catalog.Privileged("make_twins", m.Table.QualifiedName(), fmt.Sprint(m.Table.OID), m.twins[0], string(described), strconv.FormatBool(source))
+	return catalog.Privileged("make_twins", m.Table.QualifiedName(), fmt.Sprint(m.Table.OID), m.twins[0], string(described))
+}
+
+// StartLog returns what a shard must commit before its rows are copied, unless the table stays locked. It keeps the table's writers there out.
+func (m *Move) StartLog(shard int) []txn.Statement {
+	if shard >= m.sources {
+		return nil
 	}
-	return on(true), on(m.sources > 1)
+	return calls([]int{shard}, catalog.Privileged("start_log", m.twins[0]))
 }
 
 // SwapRows returns the statement that gives the table its twin's files.

@@ -63,10 +63,13 @@ func freesRoom(all []shardwire.Statement) bool {
 	return slices.ContainsFunc(all, func(s shardwire.Statement) bool { return room.Frees(s.SQL) })
 }
 
-// addsData leaves out Sluice's own statements, which also accompany deletions.
+// addsData leaves out Sluice's own statements, which also accompany deletions, but for those that copy a table.
 func addsData(s shardwire.Statement) bool {
+	if s.Options&shardwire.Privileged != 0 {
+		return room.FillsTwin(s.SQL)
+	}
 	copies := s.Options&shardwire.CopiesIn != 0 || s.Nesting != nil && s.Nesting.Copies
-	return s.Options&shardwire.Privileged == 0 && s.Changes() && (copies || room.Adds(s.SQL) || codeWrites(s) && room.Calls(s.SQL))
+	return s.Changes() && (copies || room.Adds(s.SQL) || codeWrites(s) && room.Calls(s.SQL))
 }
 
 func codeWrites(s shardwire.Statement) bool {

@@ -2,6 +2,7 @@ package room
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -21,6 +22,11 @@ func Adds(sql string) bool {
 
 // Calls reports whether a statement stores only what its functions do.
 func Calls(sql string) bool { return beginsWith(sql, "select", "call", "do") }
+
+// FillsTwin reports whether one of Sluice's own calls stores the second copy of a table that changes its placement.
+func FillsTwin(sql string) bool {
+	return strings.HasPrefix(sql, "SELECT * FROM sluice.write_twin(") || strings.HasPrefix(sql, "SELECT * FROM sluice.index_twin(")
+}
 
 // Deletes reports whether a statement's only purpose is to remove rows.
 func Deletes(sql string) bool {
