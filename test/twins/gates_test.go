@@ -3,6 +3,7 @@ package twins_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -53,6 +54,13 @@ func (s scene) holdAt(at step, reach func()) (open func()) {
 // startHeld starts a move, and returns once it waits at a step.
 func (s scene) startHeld(at step, call string) (open func(), wait func() (string, error)) {
 	s.T.Helper()
-	open = s.holdAt(at, func() { wait = s.Start("SELECT %s", call) })
+	open = s.holdAt(at, func() {
+		wait = sync.OnceValues(s.Start("SELECT %s", call))
+		go func() {
+			if _, err := wait(); err != nil && s.T.Context().Err() == nil {
+				s.T.Logf("%s has ended with %v", call, err)
+			}
+		}()
+	})
 	return open, wait
 }

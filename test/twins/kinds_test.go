@@ -125,6 +125,7 @@ func TestWhatANewKeyWouldBreakIsListedFirst(t *testing.T) {
 	s.RunEach(`CREATE TABLE t (a int PRIMARY KEY, b int); INSERT INTO t SELECT g, -g FROM generate_series(1, 30) g;
 		CREATE MATERIALIZED VIEW places AS SELECT ctid::text AS place FROM t;
 		CREATE VIEW fine AS SELECT b, count(*) FROM t GROUP BY 1;
+		CREATE FUNCTION fine_too() RETURNS void LANGUAGE sql AS '';
 		CREATE FUNCTION flip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.b := -new.a; RETURN new; END';
 		CREATE TRIGGER flip BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION flip()`)
 	file := s.Run("SELECT pg_relation_filenode('t')")
@@ -137,6 +138,7 @@ func TestWhatANewKeyWouldBreakIsListedFirst(t *testing.T) {
 		s.Want(file, "SELECT pg_relation_filenode('t')")
 	}
 	s.place("t", "b", "SELECT create_distributed_table_concurrently('t', 'b', force => true)")
+	s.Run("SELECT fine_too()")
 	s.Fails("0A000", "REFRESH MATERIALIZED VIEW places")
 	// What is refused already is no loss.
 	s.place("t", "a", "SELECT alter_distributed_table('t', 'a')")

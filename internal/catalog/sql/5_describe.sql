@@ -226,7 +226,7 @@ BEGIN
         FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
         WHERE aggfnoid = target AND 'internal'::regtype <> ALL (s.proargtypes))
       WHEN lanname NOT IN ('c', 'internal')
-      THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), prosrc), pg_get_expr(proargdefaults, 0)) END))
+      THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), nullif(prosrc, ''), ' '), pg_get_expr(proargdefaults, 0)) END))
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
   LEFT JOIN sluice.labels ON objoid = target AND classoid = 'pg_proc'::regclass WHERE p.oid = target);
 END $$;
