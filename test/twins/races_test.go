@@ -81,7 +81,7 @@ func (r *races) run(at step, mayRefuse bool, rival func() error) {
 // checkBooks finds rows that are lost, doubled or outdated, at one snapshot, and a key that lacks its entry.
 func (s scene) checkBooks() {
 	s.T.Helper()
-	s.Want(fmt.Sprintf("%d|%[1]d|0|t", accounts), "SELECT count(*), count(DISTINCT id), sum(balance), sum(balance) FILTER (WHERE id > 50) = (SELECT count(*) FROM notes) FROM accounts")
+	s.Want(fmt.Sprintf("%d|%d|0|t", *accounts, *accounts*(*accounts+1)/2), "SELECT count(*), sum(id::bigint), sum(balance), sum(balance) FILTER (WHERE id > 50) = (SELECT count(*) FROM notes) FROM accounts")
 	s.Fails("23505", "INSERT INTO accounts (id, branch, region, card) VALUES (7, -1, -1, 0)", "INSERT INTO accounts (id, branch, region, card) VALUES (0, -1, -1, 7)")
 }
 
@@ -114,21 +114,27 @@ var rivalDDL = []string{
 }
 
 func TestEachStepRacesWithDDL(t *testing.T) {
-	r := newRaces(newBank(t, testcluster.Options{Shards: 3, Replicas: 1}))
-	other := r.cluster.Session(t, 1)
-	other.Run("SET sluice.retry_timeout = '2min'")
-	for i, n := range r.random.Perm(3 * len(steps)) {
-		ddl := fmt.Sprintf(rivalDDL[n%len(rivalDDL)], i)
-		t.Log(ddl)
-		r.run(steps[i%len(steps)], true, func() error {
-			_, err := other.Try("%s", ddl)
-			if testcluster.SQLState(err) == "40001" {
-				return nil
+	t.Parallel()
+	const rounds = 3
+	order := rand.New(rand.NewPCG(*seed, 1)).Perm(rounds * len(steps))
+	for round := range rounds {
+		t.Run(fmt.Sprint("round", round), func(t *testing.T) {
+			r := newRaces(newBank(t, testcluster.Options{Shards: 3, Replicas: 1}))
+			other := r.cluster.Session(t, 1)
+			other.Run("SET sluice.retry_timeout = '2min'")
+			for i, at := range steps {
+				ddl := fmt.Sprintf(rivalDDL[order[round*len(steps)+i]%len(rivalDDL)], i)
+				t.Log(ddl)
+				r.run(at, true, func() error {
+					if _, err := other.Try("%s", ddl); testcluster.SQLState(err) != "40001" {
+						return err
+					}
+					return nil
+				})
 			}
-			return err
+			r.finish()
 		})
 	}
-	r.finish()
 }
 
 func TestEachStepRacesWithASplit(t *testing.T) {
