@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -182,8 +183,9 @@ func TestEachStepRacesWithARestorePoint(t *testing.T) {
 			port, release, err := ports.Reserve(local.Spec{Shards: 2, Replicas: 1, Gateways: 1}.Ports())
 			testcluster.Check(t, err)
 			t.Cleanup(release)
-			dir := t.TempDir()
-			t.Cleanup(func() { _ = exec.Command(r.cluster.Program, "down", "--dir", dir).Run() })
+			dir, err := os.MkdirTemp("", "sluice-test-") // the test's name is too long for a socket's path
+			testcluster.Check(t, errors.Join(err, os.Chmod(dir, 0o755)))
+			t.Cleanup(func() { _, _ = exec.Command(r.cluster.Program, "down", "--dir", dir).Run(), os.RemoveAll(dir) })
 			out, err := exec.CommandContext(t.Context(), r.cluster.Program, "restore", "--archive", archive, "--to", point.Format(time.RFC3339Nano), "--dir", dir,
 				fmt.Sprint("--port=", port), "--replicas=1", "--gateways=1", "--shared-buffers=32MB").CombinedOutput()
 			if err != nil {
