@@ -29,3 +29,19 @@ PostgreSQL buffers a batch's replies until its end, so the node cannot tell whic
 Judging statements by average time looked natural, but on a saturated machine every read looks slow, and demoting them costs more CPU still. So one fast batch in 64 keeps a statement in the lanes.
 
 That was not enough: one batch that waited 50 ms for a processor still threw a statement out, and on such a machine it never again ran alone in 1 ms. So while processors are short, the limits count the backend's processor time, for up to 250 ms by the clock. See [full-size](full-size.md#reads-fell-out-of-their-lanes).
+
+## Reads from the disk took turns
+
+A backend reads one page at a time, and a lane took a second backend only for 24 waiting reads. So 32 sessions had 0.8 reads in flight.
+
+**Splitting by time lost.** The first try sized a batch to take 0.5 ms by the clock, while the machine and the node had room. A read alone pays for a whole wake-up, so it looks slow, and the batches never grew again. Reads from the kernel's cache fell from 28,200 to 11,200 a second, in one pair of runs.
+
+So a lane asks the kernel. Every 20 ms it reads its backend's `read_bytes` around one batch. If over one read in 16 goes to the disk, a batch is cut to hold about one such read, and each batch gets a backend, up to a quarter of the pool.
+
+| Reads a second, two runs each in turn | Before | After |
+| --- | --- | --- |
+| From the buffers, 32 sessions | 31,400; 35,400 | 35,500; 34,000 |
+| From the disk, 32 sessions | 6,300; 6,100 | 12,500; 14,900 |
+| From the disk, 128 sessions | 13,200; 12,100 | 20,000; 25,500 |
+
+That is one shard of one member without the guard, on 16 quiet cores, with `pgbench` for 3 s on a table of 2 GB that had just been dropped from the kernel's cache. On another machine PostgreSQL alone did 55,000 to 67,000 with 32 sessions, so half of its rate is not reached. Each such read now costs the node a whole pipeline, as any statement outside a lane does.

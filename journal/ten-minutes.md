@@ -1,7 +1,5 @@
 # Why did ten minutes with two kills miss, with cores idle?
 
-*What this entry built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
-
 ## The problem
 
 The main job held 12,000 statements a second for two minutes with no fault. At scale 0.125, with four exports and with a gateway and a primary killed, it [missed even at 8,000](warm-failover.md#what-is-left-the-gateway-that-survives). About 5% of the checkouts were late for as long as one gateway served alone, while 3.7 of ten cores were idle.

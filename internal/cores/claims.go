@@ -23,10 +23,17 @@ type socketClaims struct {
 	held map[int]int
 	// probe is connected to a name to see whether it is bound.
 	probe int
+	// names has the addresses that were probed.
+	names map[int]*rawAddress
+}
+
+type rawAddress struct {
+	unix.RawSockaddrUnix
+	size uintptr
 }
 
 func newSocketClaims(kind string) *socketClaims {
-	return &socketClaims{kind: kind, ids: members(All), held: map[int]int{}, probe: newSocket()}
+	return &socketClaims{kind: kind, ids: members(All), held: map[int]int{}, probe: newSocket(), names: map[int]*rawAddress{}}
 }
 
 // newSocket returns -1 on failure, with which nothing can be claimed, and nothing seems to be.
@@ -40,6 +47,9 @@ func (s *socketClaims) address(number int) *unix.SockaddrUnix {
 }
 
 func (s *socketClaims) take(number int) bool {
+	if s.taken(number) { // which is far cheaper than a try
+		return false
+	}
 	fd := newSocket()
 	if unix.Bind(fd, s.address(number)) != nil {
 		_ = unix.Close(fd)
@@ -56,12 +66,19 @@ func (s *socketClaims) release(number int) {
 
 // taken is asked many times in a period, so it does not wake Go's monitor thread.
 func (s *socketClaims) taken(number int) bool {
-	name := s.address(number).Name
-	address := unix.RawSockaddrUnix{Family: unix.AF_UNIX}
+	if s.names[number] == nil {
+		s.names[number] = rawAddressOf(s.address(number).Name)
+	}
+	address := s.names[number]
+	_, _, errno := unix.RawSyscall(unix.SYS_CONNECT, uintptr(s.probe), uintptr(unsafe.Pointer(address)), address.size)
+	return errno == 0
+}
+
+func rawAddressOf(name string) *rawAddress {
+	address := &rawAddress{RawSockaddrUnix: unix.RawSockaddrUnix{Family: unix.AF_UNIX}}
 	for i := 1; i < len(name); i++ { // an abstract name begins with a zero
 		address.Path[i] = int8(name[i])
 	}
-	size := unsafe.Offsetof(address.Path) + uintptr(len(name))
-	_, _, errno := unix.RawSyscall(unix.SYS_CONNECT, uintptr(s.probe), uintptr(unsafe.Pointer(&address)), size)
-	return errno == 0
+	address.size = unsafe.Offsetof(address.Path) + uintptr(len(name))
+	return address
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/procfile"
 )
 
 // class is how Linux schedules a thread.
@@ -48,6 +50,6 @@ func countExpedited(change int) {
 	}
 	// A thread that starts during the first pass may inherit the old class.
 	for range 2 {
-		eachThread(c.give)
+		procfile.EachThread(c.give)
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/procfile"
 )
 
 // period is long enough for Linux's idle times, which come in steps of 10 ms.
@@ -53,7 +55,7 @@ var (
 // Init makes this process a node. It joins Linux's batch class, as will the PostgreSQL that it starts. A process
 // that is woken then preempts nobody, so on a busy machine messages gather and each wake-up does more.
 func Init() {
-	eachThread(batch.give)
+	procfile.EachThread(batch.give)
 	mu.Lock()
 	defer mu.Unlock()
 	threads = &threadCount{now: 1, most: MaxThreads}
@@ -171,7 +173,7 @@ func move(to *Set) {
 	place.Store(to)
 	// A thread that starts during the first pass may inherit the old set.
 	for range 2 {
-		eachThread(func(id int) {
+		procfile.EachThread(func(id int) {
 			if _, roams := dedicated[id]; !roams {
 				_ = unix.SchedSetaffinity(id, to)
 			}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/procfile"
 )
 
 func TestThreadsFollowTheLoad(t *testing.T) {
@@ -102,6 +104,28 @@ func TestANestThatSharesItsHomeMovesToOneThatComesFree(t *testing.T) {
 	}
 }
 
+func TestNestsThatShareAHomeRoam(t *testing.T) {
+	homes, seats := listedClaims{}, listedClaims{3: true}
+	var nests []*nest
+	for shard := range 4 {
+		nests = append(nests, newNest(shard, 4, homes, seats))
+	}
+	sizes := func() (sizes []int) {
+		for _, n := range nests {
+			n.fit(make([]float64, 4), 0.3)
+			sizes = append(sizes, len(n.cores))
+		}
+		return slices.Sorted(slices.Values(sizes))
+	}
+	if got := sizes(); !slices.Equal(got, []int{1, 1, 3, 3}) {
+		t.Errorf("four nests on three processors have the sizes %v", got)
+	}
+	nests[3].leave()
+	if nests = nests[:3]; !slices.Equal(sizes(), []int{1, 1, 1}) {
+		t.Errorf("three have the sizes %v", sizes())
+	}
+}
+
 func TestANestDoesNotSpreadOverAFullMachine(t *testing.T) {
 	n := newNest(0, 16, listedClaims{}, listedClaims{})
 	for period := range 200 {
@@ -116,7 +140,7 @@ func TestANestDoesNotSpreadOverAFullMachine(t *testing.T) {
 func TestScatterGivesBackEveryProcessor(t *testing.T) {
 	want := func(want *Set) {
 		t.Helper()
-		eachThread(func(id int) {
+		procfile.EachThread(func(id int) {
 			var got Set
 			if err := unix.SchedGetaffinity(id, &got); err == nil && got != *want {
 				t.Errorf("thread %d runs on %v, want %v", id, members(&got), members(want))

@@ -29,6 +29,8 @@ type nest struct {
 	floor        int
 	homes, seats claims
 	calm         int
+	// roams says that it has all but the seats, since another nest has its home too.
+	roams bool
 }
 
 // newNest looks for a home from a place given by its number. Steps of the golden ratio spread any run of numbers evenly.
@@ -63,12 +65,32 @@ func (n *nest) isSeat(core int) bool { return core >= firstSeat(n.machine) && n.
 
 func (n *nest) isBorrowed(core int) bool { return core != n.cores[0] && n.homes.taken(core) }
 
+// sharesHome reports whether the machine has more nests than homes, and this is one of those that have to share.
+func (n *nest) sharesHome() bool { return n.floor > 0 || n.homes.taken(n.machine+n.cores[0]) }
+
+// roam leaves it to Linux to even out nests that would otherwise queue on one processor while others idle.
+func (n *nest) roam() {
+	n.cores, n.roams = n.cores[:1], true
+	for c := range n.machine {
+		if c != n.cores[0] && !n.isSeat(c) {
+			n.cores = append(n.cores, c)
+		}
+	}
+}
+
 // fit takes the idle share of each processor and how many the nest's own work has used.
 func (n *nest) fit(idle []float64, used float64) {
 	if n.isSeat(n.cores[0]) {
 		n.moveHome(maxFloors)
 	} else if idle[n.cores[0]] < cramped {
 		n.moveHome(n.floor)
+	}
+	if n.sharesHome() {
+		n.roam()
+		return
+	}
+	if n.roams {
+		n.cores, n.roams = n.cores[:1], false
 	}
 	n.cores = n.cores[:1+len(slices.DeleteFunc(n.cores[1:], n.isSeat))]
 

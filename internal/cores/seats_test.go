@@ -122,3 +122,28 @@ func TestOnlyQueueingEarnsABusyGatewayAThread(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyGatewayGetsSpareThreadsOnlyIfTheMachineHasRoom(t *testing.T) {
+	for _, c := range []struct {
+		load        Load
+		first, want int
+	}{
+		{Load{Running: 1.7, Spare: 0.2}, 2, 4},
+		{Load{Running: 1.7, Spare: 0.2}, 8, 4},
+		{Load{Running: 1.7, Spare: 0.05}, 4, 2},
+		{Load{Running: 1.1, Spare: 0.4}, 2, 3},
+		{Load{Running: 0.8, Spare: 0.4}, 3, 1},
+		{Load{Running: 0.95, Spare: 0.2}, 1, 1},
+	} {
+		var th thrift
+		threads := c.first
+		for period := range 100 {
+			if threads = th.fit(c.load, threads, 2); period > 2*calmPeriods && threads != c.want {
+				t.Fatalf("%+v: %d threads in period %d", c, threads, period)
+			}
+		}
+	}
+	if threads := new(thrift).fit(Load{Running: 1, Spare: 0.5}, 1, 1); threads < 3 {
+		t.Errorf("a gateway that holds up an idle machine gets %d threads", threads)
+	}
+}

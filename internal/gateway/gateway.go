@@ -29,6 +29,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/stall"
 )
 
 // Config describes one gateway. A zero limit or duration takes its default.
@@ -136,6 +137,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { _ = clock.Run(links) })
 	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
+	background.Go(func() { stall.Watch(links, stall.Subject{Work: committed}) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
 	level, err := enter(ctx, nodes, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version})
 	if err != nil {

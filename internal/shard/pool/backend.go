@@ -12,9 +12,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,6 +26,7 @@ import (
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/procfile"
 	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -86,6 +89,8 @@ type Backend struct {
 	stretch, nextStretch uint64
 
 	importFile *importFile
+	// io is nil until PagesRead is called.
+	io *procfile.File
 
 	// These belong to the pool.
 	epoch     uint64
@@ -131,6 +136,10 @@ func (b *Backend) Close() {
 	if b.guest != nil {
 		b.guest.Leave()
 	}
+	if b.io != nil {
+		b.io.Close()
+		b.io = nil
+	}
 	if b.importFile != nil {
 		b.importFile.remove()
 		b.importFile = nil
@@ -142,6 +151,19 @@ func (b *Backend) Disconnect() { _ = b.conn.Close() }
 
 // PID returns the backend's process id.
 func (b *Backend) PID() int { return b.pid }
+
+// PagesRead returns how many the backend has had from the disk, and not from any cache. It is zero if Linux does not tell.
+func (b *Backend) PagesRead() int {
+	const pageSize = 8 << 10
+	if b.broken {
+		return 0
+	}
+	if b.io == nil {
+		b.io = new(procfile.Open(fmt.Sprintf("/proc/%d/io", b.pid)))
+	}
+	_, count, _ := strings.Cut(b.io.Read(make([]byte, 256)), "\nread_bytes:")
+	return int(procfile.Field(count, 0) / pageSize)
+}
 
 // InTransaction reports whether the last ReadyForQuery left a transaction block open.
 func (b *Backend) InTransaction() bool { return b.status != 'I' }

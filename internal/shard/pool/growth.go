@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,16 +10,16 @@ import (
 	"github.com/sluicedb/sluice/internal/cores"
 )
 
-// Starting a backend costs as much as some dozens of statements. When the
-// machine is saturated, more backends only make each of them slower, which
-// makes demands wait, which would start more. So while backends keep coming
-// free, the pool rests between connections for a multiple of the time that the
-// last one took: little on an idle machine, and long on a busy one.
+// Starting a backend costs as much as some dozens of statements, and as much again until it has its plans. When the
+// machine is saturated, more backends only make each of them slower, which makes demands wait, which would start more.
+// So a demand then waits for as long as the last start took, and the pool rests between starts: for a multiple of that
+// if one demand waits, and hardly at all for a new primary's backlog.
+// Both stretch with the wait for a processor, which no fixed time does. See journal/fixed-costs.md.
 const (
 	eagerBackends = 4
 	maxConnecting = 4
 	growthDelay   = 2 * time.Millisecond
-	restFactor    = 8
+	restFactor    = 9
 	// roomy is the idle share of the machine above which there is no rest. Demands
 	// then wait because transactions keep their backends over slow round trips.
 	roomy = 0.25
@@ -28,27 +29,35 @@ const (
 	// In a full pool, a backend that suits is likely to come free sooner than one could be replaced, and one
 	// that was just used to be needed again. So a demand waits for replaceDelay, unless one has been idle that long.
 	replaceDelay = 20 * time.Millisecond
-	// stuckAfter without a backend coming free means that waiting will not help.
+	// stuckAfter more without a suitable backend coming free means that waiting will not help.
 	stuckAfter = 30 * time.Millisecond
+	// longestStart bounds what one slow start counts for.
+	longestStart = 125 * time.Millisecond
 )
 
 var backendsStarted = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_backends_started_total", Help: "PostgreSQL backends that were started."})
 
-// mayConnect reports whether t has waited long enough for a new backend.
-func (p *Pool) mayConnect(t *Ticket) bool {
-	now := time.Now()
-	// Idle backends that suit nobody are common, as after a migration. They must not lift the rest for everyone.
-	unmatched := len(p.idle) > 0 && !t.outbid
+// mayConnect reports whether t has waited long enough for a new backend, given the idle share of the machine.
+func (p *Pool) mayConnect(t *Ticket, now time.Time, spare float64) bool {
+	waited := now.Sub(t.since)
 	switch {
 	case p.open == p.size:
-		return now.Sub(t.since) > replaceDelay || now.Sub(p.idle[0].idleSince) > replaceDelay
-	case p.open < eagerBackends || unmatched && p.busy < eagerBackends:
+		return waited > replaceDelay || now.Sub(p.idle[0].idleSince) > replaceDelay
+	case p.busy+p.connecting < eagerBackends:
 		return true
-	case now.Sub(t.since) < growthDelay:
+	case waited < growthDelay:
 		return false
+	case spare > roomy:
+		return p.connecting == 0 || t.outbid.IsZero() && len(p.idle) > 0 || now.Sub(p.lastPut) > stuckAfter
 	}
-	rested := now.After(p.restUntil) || cores.Latest().Spare > roomy
-	return unmatched || p.connecting == 0 && rested || now.Sub(p.lastPut) > stuckAfter
+	// Idle backends that do not suit prove nothing, since any migration leaves some.
+	stuck := now.Sub(cmp.Or(t.outbid, t.since)) > p.startTook+stuckAfter
+	return stuck || waited > p.startTook && p.hasRested(now, len(p.waiting))
+}
+
+// hasRested gives a queue of any length the same time in which to be worked off.
+func (p *Pool) hasRested(now time.Time, waiting int) bool {
+	return now.Sub(p.lastStart) > restFactor*p.startTook/time.Duration(waiting)
 }
 
 // grow connects for the demands that have waited long enough.
@@ -60,7 +69,7 @@ func (p *Pool) grow() {
 		if t.covered {
 			continue
 		}
-		if !p.mayConnect(t) {
+		if !p.mayConnect(t, time.Now(), cores.Latest().Spare) {
 			p.growLater()
 			return
 		}
@@ -75,13 +84,14 @@ func (p *Pool) grow() {
 // growAhead follows each loan. It keeps some backends in hand, so that a burst does not have to wait for them.
 func (p *Pool) growAhead(profile *Profile) {
 	short := p.busy >= eagerBackends && len(p.idle) < p.busy/reserveShare
-	if short && p.open < p.size && p.connecting == 0 && cores.Latest().Spare > tight && time.Now().After(p.restUntil) {
+	if short && p.open < p.size && p.connecting == 0 && cores.Latest().Spare > tight && p.hasRested(time.Now(), 1) {
 		p.startConnecting(&Ticket{Demand: Demand{Profile: profile}})
 	}
 }
 
 func (p *Pool) startConnecting(t *Ticket) {
 	p.open, p.connecting = p.open+1, p.connecting+1
+	p.lastStart = time.Now()
 	go p.connect(t, p.epoch)
 }
 
@@ -89,7 +99,7 @@ func (p *Pool) growLater() {
 	if p.growth != nil {
 		return
 	}
-	p.growth = time.AfterFunc(growthDelay, func() {
+	p.growth = time.AfterFunc(max(growthDelay, p.startTook/4), func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.growth = nil
@@ -103,7 +113,7 @@ func (p *Pool) connect(t *Ticket, epoch uint64) {
 	backendsStarted.Inc()
 	p.mu.Lock()
 	defer p.unlock()
-	p.restUntil = time.Now().Add(min(restFactor*time.Since(started), time.Second))
+	p.startTook = min(time.Since(started), longestStart)
 	p.connecting--
 	t.covered = false
 	if err == nil {

@@ -18,27 +18,54 @@ func (p *Pool) offerNew(h history, loans int) *Backend {
 	return b
 }
 
-func (p *Pool) queueOld(session uint64) *Ticket {
-	ticket := &Ticket{Demand: Demand{Profile: plain, Session: session}, since: time.Now().Add(-2 * growthDelay)}
-	p.waiting = append(p.waiting, ticket)
-	return ticket
+// queue adds so many demands, and returns the last.
+func (p *Pool) queue(count int, since time.Time) (last *Ticket) {
+	for range count {
+		last = &Ticket{Demand: Demand{Profile: plain, Session: 1}, since: since}
+		p.waiting = append(p.waiting, last)
+	}
+	return last
 }
 
 func TestABackendThatSuitsNobodyDoesNotLiftTheRestraintOnGrowth(t *testing.T) {
-	p := crowdedPool(t)
-	first, second := p.queueOld(1), p.queueOld(2)
-	if p.mayConnect(second) {
+	p, now := crowdedPool(t), time.Now()
+	first, second := p.queue(1, now.Add(-2*growthDelay)), p.queue(1, now.Add(-2*growthDelay))
+	if p.mayConnect(second, now, 1) {
 		t.Error("a backend may be started beside others, though none is idle")
 	}
 	p.offerNew(history{private: true, owner: 3}, 0)
-	if first.backend != nil || !p.mayConnect(second) {
+	if first.backend != nil || !p.mayConnect(second, now, 1) {
 		t.Error("a demand that no free backend has suited must get a new one")
 	}
 	if shared := p.offerNew(history{}, 0); first.backend != shared {
 		t.Fatal("the first demand did not get the backend that came free")
 	}
-	if p.mayConnect(second) {
+	if p.mayConnect(second, now, 1) {
 		t.Error("a backend may be started beside others, though suitable ones come free")
+	}
+}
+
+func TestAFullMachineStartsBackendsOnlyForAQueueThatStands(t *testing.T) {
+	const took = 50 * time.Millisecond
+	now := time.Now()
+	for name, c := range map[string]struct {
+		waiting                int
+		waited, outbid, rested time.Duration
+		want                   bool
+	}{
+		"a burst":                      {waiting: 50, waited: took / 2, rested: time.Hour},
+		"one waits, and it has rested": {waiting: 1, waited: 2 * took, rested: time.Hour, want: true},
+		"one waits, after a start":     {waiting: 1, waited: 2 * took, rested: took},
+		"a backlog, after a start":     {waiting: 50, waited: 2 * took, rested: took / 2, want: true},
+		"no suitable one comes free":   {waiting: 1, waited: 3 * took, outbid: 2 * took, rested: took, want: true},
+	} {
+		p := crowdedPool(t)
+		p.offerNew(history{private: true, owner: 3}, 0)
+		p.startTook, p.lastStart = took, now.Add(-c.rested)
+		ticket := p.queue(c.waiting, now.Add(-c.waited))
+		if ticket.outbid = now.Add(-c.outbid); p.mayConnect(ticket, now, 0) != c.want {
+			t.Errorf("%s: a start is allowed: %v", name, !c.want)
+		}
 	}
 }
 

@@ -15,6 +15,9 @@ const maxMisled = 4096
 // that it will use. A stall leaves dozens that have not. They are lent only when the others are busy.
 const seasoned = 1000
 
+// usualLoans is about how many loans make up Pool.usual.
+const usualLoans = 2048
+
 // fit ranks a backend for a demand, by how little it has to change.
 type fit int
 
@@ -65,6 +68,7 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		p.removeIdle(slices.Index(p.idle, best))
 		delete(p.misled, d.Session)
 		p.busy++
+		p.usual += (float64(p.busy) - p.usual) / usualLoans
 		best.loans = min(best.loans+1, seasoned)
 		p.growAhead(d.Profile)
 	}
@@ -100,7 +104,9 @@ func (p *Pool) offer(b *Backend) {
 		b.idleSince = time.Now()
 		p.idle = append(p.idle, b)
 		for _, t := range p.waiting[:min(len(p.waiting), 2*maxConnecting)] { // those that grow may look at
-			t.outbid = t.outbid || b.fit(t.Demand) != unfit
+			if b.fit(t.Demand) != unfit {
+				t.outbid = b.idleSince
+			}
 		}
 		if b.history.private {
 			p.private++

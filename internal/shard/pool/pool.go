@@ -30,9 +30,12 @@ type Pool struct {
 	open       int // including those still connecting
 	connecting int
 	growth     *time.Timer // nil unless set
-	restUntil  time.Time
+	startTook  time.Duration
+	lastStart  time.Time
 	lastPut    time.Time
 	epoch      uint64
+	// usual is the mean of busy over the last few thousand loans.
+	usual float64
 	// misled has the sessions whose next demand is Fresh, because their last backend had misleading code.
 	misled map[uint64]bool
 }
@@ -56,8 +59,8 @@ type Ticket struct {
 	Demand
 	granted func(*Backend, error)
 	since   time.Time
-	covered bool // a connection is being made for it
-	outbid  bool // a backend that suits it has come free, so another may
+	covered bool      // a connection is being made for it
+	outbid  time.Time // when a backend that suits it last came free, so that another may
 	backend *Backend
 	err     error
 }
@@ -172,6 +175,13 @@ func (p *Pool) Usage() (open, busy, waiting int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.open, p.busy, len(p.waiting)
+}
+
+// Usual returns how many backends were in use, on average, when one was lent lately.
+func (p *Pool) Usual() float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.usual
 }
 
 // Queued returns how long the oldest demand has been waiting, among the Brief or among the others.

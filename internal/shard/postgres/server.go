@@ -34,6 +34,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/shard/room"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -295,7 +296,10 @@ func (s *supervisor) connectTo(ctx context.Context, database, replication string
 	if database != "postgres" {
 		maps.Copy(config.RuntimeParams, amongClients)
 	}
-	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return s.Dial(ctx) }
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := s.Dial(ctx)
+		return socket.Wrap(conn), err
+	}
 	return pgconn.ConnectConfig(ctx, config)
 }
 

@@ -22,6 +22,7 @@ func (s *Service) Workload(context.Context, struct{}) (warmup.Workload, error) {
 	}
 	w := s.sampler.Workload(time.Now())
 	w.Backends, _, _ = t.clients.Usage()
+	w.Usual = t.clients.Usual()
 	return w, nil
 }
 

@@ -78,6 +78,7 @@ func (t *term) start() error {
 	}
 	go t.tick()
 	go t.rotateHolders()
+	go t.watchForStalls()
 	go t.followRows()
 	go t.expireOutcomes()
 	go t.expireNotifications()

@@ -37,8 +37,9 @@ const (
 // Workload is what a primary tells its standbys.
 type Workload struct {
 	Schema uint64
-	// Backends is how many serve its clients.
+	// Backends is how many serve its clients, and Usual how many of those are in use at a time. Earlier releases lack Usual.
 	Backends int
+	Usual    float64 `json:",omitempty"`
 	// Statements begins with the most frequent.
 	Statements []Statement
 }
@@ -120,7 +121,7 @@ func (s *Sampler) fade() {
 	})
 }
 
-// Workload leaves Backends to the caller.
+// Workload leaves Backends and Usual to the caller.
 func (s *Sampler) Workload(now time.Time) Workload {
 	s.mu.Lock()
 	defer s.mu.Unlock()

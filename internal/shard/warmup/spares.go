@@ -20,8 +20,12 @@ const (
 	fewestBackends, mostSpares = 8, 32
 	// One spare of the node's own goes with each ownShare of the clients'.
 	ownShare = 8
-	// stepPause follows each connection and each statement, which take a few milliseconds.
-	stepPause = 100 * time.Millisecond
+	// backlogFactor is how many times the usual backends a new primary gets for its backlog.
+	backlogFactor = 2
+	// The members of a machine together prepare spares for about one part in machineShare of its time.
+	machineShare = 25
+	// These bound the pause after each connection and each statement, which take a few milliseconds.
+	leastPause, longestPause = 100 * time.Millisecond, 2 * time.Second
 )
 
 // selectCatalog gives the schema version, a blank, and all else that a backend keeps from its start.
@@ -44,8 +48,11 @@ type Spares struct {
 	// catalog is the result of selectCatalog from before any was started.
 	catalog    string
 	postmaster int
-	clients    []*spare
-	own        []*pool.Backend
+	// crowding is the machine's members for each of its processors, and pause what the last step has earned.
+	crowding float64
+	pause    time.Duration
+	clients  []*spare
+	own      []*pool.Backend
 }
 
 type spare struct {
@@ -54,8 +61,9 @@ type spare struct {
 	planned map[textKey]bool
 }
 
-// Fit brings the spares in line with a workload, slowly. It takes the process id of the standby's postmaster.
-func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int) {
+// Fit brings the spares in line with a workload, slowly. It takes the process id of the standby's postmaster,
+// and how many members its machine has for each processor.
+func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int, crowding float64) {
 	if w.Backends < fewestBackends || len(w.Statements) == 0 {
 		s.drop()
 		return
@@ -67,14 +75,38 @@ func (s *Spares) Fit(ctx context.Context, w Workload, postmaster int) {
 	if !s.areFor(w.Schema) {
 		return // replay is behind, or the workload is
 	}
-	s.clients = slices.DeleteFunc(s.clients, (*spare).Broken)
-	for i := 0; i < min(w.Backends, mostSpares) && ctx.Err() == nil; i++ {
-		if i == len(s.clients) && s.add(ctx, w.anyRole()) != nil {
+	s.clients, s.crowding = slices.DeleteFunc(s.clients, (*spare).Broken), crowding
+	for i := 0; i < max(len(s.clients), w.spares()) && ctx.Err() == nil; i++ {
+		if i == len(s.clients) && s.step(ctx, func() error { return s.add(ctx, w.anyRole()) }) != nil {
 			return // a standby does not always take connections
 		}
-		s.clients[i].learn(ctx, w)
+		s.teach(ctx, s.clients[i], w)
 		spareGauge.Set(float64(len(s.clients)))
 	}
+}
+
+// spares goes by the backends in use, since one stall leaves a primary with all that it may have.
+func (w *Workload) spares() int {
+	wanted := mostSpares
+	if w.Usual > 0 {
+		wanted = min(wanted, max(fewestBackends, int(backlogFactor*w.Usual)))
+	}
+	return min(wanted, w.Backends)
+}
+
+// step rests for the step before, and then takes this one. It goes by the clock, so steps that wait for a processor come more seldom.
+func (s *Spares) step(ctx context.Context, work func() error) error {
+	if !alarm.Sleep(ctx, s.pause) {
+		return ctx.Err()
+	}
+	began := time.Now()
+	err := work()
+	s.pause = pauseAfter(time.Since(began), s.crowding)
+	return err
+}
+
+func pauseAfter(took time.Duration, crowding float64) time.Duration {
+	return min(max(time.Duration(float64(took)*machineShare*crowding), leastPause), longestPause)
 }
 
 // HandOver gives the spares to a new primary's pools, unless the catalog has changed since they were started.
@@ -131,7 +163,6 @@ func (s *Spares) add(ctx context.Context, role string) error {
 		}
 		s.own = append(s.own, b)
 	}
-	alarm.Sleep(ctx, stepPause)
 	b, err := s.Server.Connect(ctx, role, s.ClientSettings)
 	if err == nil {
 		s.clients = append(s.clients, &spare{b, role, map[textKey]bool{}})
@@ -150,30 +181,30 @@ func (w *Workload) anyRole() (role string) {
 	return role
 }
 
-// learn plans the statements of the spare's role that it has not yet.
-func (b *spare) learn(ctx context.Context, w Workload) {
+// teach has a spare plan the statements of its role that it has not yet.
+func (s *Spares) teach(ctx context.Context, b *spare, w Workload) {
 	if len(b.planned) > maxSampled {
 		b.Close()
 	}
 	for i := range w.Statements {
-		if st := &w.Statements[i]; st.Role == b.role && !b.planned[st.key()] && !b.Broken() && alarm.Sleep(ctx, stepPause) {
-			b.planned[st.key()] = true
-			b.plan(ctx, st, w.Schema)
+		if st := &w.Statements[i]; st.Role == b.role && !b.planned[st.key()] && !b.Broken() {
+			b.planned[st.key()] = s.step(ctx, func() error { return b.plan(ctx, st, w.Schema) }) == nil
 		}
 	}
 }
 
-// plan binds a statement until PostgreSQL has made its plan for all values. Errors do not matter:
+// plan binds a statement until PostgreSQL has made its plan for all values. The errors of that do not matter:
 // a standby refuses SELECT FOR UPDATE, but only once it has the plan.
-func (b *spare) plan(ctx context.Context, st *Statement, schema uint64) {
+func (b *spare) plan(ctx context.Context, st *Statement, schema uint64) error {
 	defer context.AfterFunc(ctx, b.Disconnect)()
-	if b.Adopt(pool.Demand{Profile: pool.NewProfile(st.Role, st.Settings), Schema: schema}) != nil {
+	if err := b.Adopt(pool.Demand{Profile: pool.NewProfile(st.Role, st.Settings), Schema: schema}); err != nil {
 		b.Close()
-		return
+		return err
 	}
 	for _, bind := range slices.Concat(st.Binds, st.Binds[:min(len(st.Binds), 1)]) {
 		b.QueueOwn("SELECT pg_catalog.set_config('lock_timeout', '" + patience + "', true)")
 		b.QueueBind(st.SQL, st.Types, bind, schema)
 		_, _ = b.Run()
 	}
+	return nil
 }
