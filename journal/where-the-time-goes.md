@@ -1,6 +1,6 @@
 # Where does the time go at full size?
 
-**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could.
+**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could. [A later build](#after-admission-changed) served 109,900 on calmer machines, and its gates still held most sessions.
 
 ## The questions
 
@@ -110,6 +110,22 @@ The gateway's 1,667 sessions log in again and look up their outcomes. At 50,000/
 3. **Take load off slow machines, and keep it off: up to a fifth, estimated.** At saturation the best members' machines idled 20 to 24%, and the three that lost most time had 41% of the waits. In the ten minutes, the one that lost 43% of its time still led 3.9 shards against a mean of 4.6. A move must first become cheap. The oracle should move too: on a machine that lost 43%, ticks and confirmations were 32 of a single-shard transaction's 62 ms, against 8 of 30.
 
 The hottest sellers come next. They are a quarter of the multi-shard mean, and about 20 checkouts a second wait until their clients give up. Additive balances cut the wait for rows from 122 to 23 ms, but raised the single-shard wait for other commits from 4 to 22.
+
+## After admission changed
+
+fc083186 has a new gate, and spares some answers their confirmation. It ran at 150,000/s for three minutes with both kills, on a new set of machines. Those lost 9% of their time and not 17, and a bare round trip took 4 ms. **So the gain is not the code's alone.**
+
+| | 961b8715, the main job | fc083186 |
+| --- | --- | --- |
+| Goodput | 58,400 | 109,900, which is 2.7 times the limit's time |
+| Refused, abandoned | 2.6%, 59% | 0.8%, 29% |
+| Sessions inside the gateways | 15,500 | 17,700 |
+| Wait for admission, single-shard and multi-shard, ms | 273, 559 | 170, 316 |
+| Wait for confirmations | 5.9, 16.4 | 2.4, 4.1 |
+| Idle: members' machines, gateways' | 23%, 33% | 19%, 37% |
+| The killed primary's successor served after | 1.46 s | 0.90 s |
+
+Every check passed, and no outcome stayed unknown. A statement cost 654 µs. **The first of the three changes is still open:** the gates refuse almost nothing, so the clients fall 15 s behind and the typical transaction takes that long. Five machines had 71% of the waits for shards. The first minute served about 90,000/s on cold backends, and the best seconds 144,000.
 
 ## Wrong guesses
 
