@@ -1,7 +1,9 @@
 package twins_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -129,10 +131,12 @@ func TestAMoveAsksForNoLockBesideALongTransaction(t *testing.T) {
 	open, wait := s.startHeld(following, "alter_distributed_table('t', 'b')")
 	long.Run("DELETE FROM t WHERE a <= 10")
 	open()
-	other.Run("SET lock_timeout = '1ms'")
 	for i := range 10 { // the move still follows the log
 		other.Run("INSERT INTO t VALUES (%d, 0), (-%[1]d, 0)", 100+i)
 		s.onShards(func(_ int, shard testcluster.Session) { shard.Await("0", "SELECT count(*) FROM sluice.twin_changes") })
+	}
+	if log, err := os.ReadFile(s.cluster.LogFile("gateway-0")); err != nil || !bytes.Contains(log, []byte("catching up")) || bytes.Contains(log, []byte("has asked for its locks")) {
+		t.Fatalf("%v: %s", err, log)
 	}
 	// This is more than a switch may apply.
 	long.Run("INSERT INTO t SELECT g, g FROM generate_series(1, 60000) g; COMMIT")
