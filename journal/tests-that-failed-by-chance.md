@@ -14,3 +14,5 @@ Several tests failed now and then on a machine at a load of about 200. Most were
 | `ASplitAtTheEndOfAGlobalKeysBuild` | Test | In a later gate its build ended well, without waiting. The test locks a shard's rows straight after a client has inserted them, and a participant commits only after the client has heard, so it can lock none. With no row locked it fails with the same words. It now waits for the rows. |
 | `AHungArchiveDoesNotFillASharedDisk` | Unknown | It passed 4 of 4 beside 8 loops, and is unchanged. |
 | `PreparedTransactionsDrainBehindSlowLinks` | The machine | It demands a failover within 8 s under 1,600 sessions. It is unchanged, and needs cores of its own. |
+| `ShardServesWhileItsFormerPrimaryReadsItsFiles` | Test | The machine was too quick. It read the test's 16 GB of holes at 35 GB/s, within the second that a fence waits, so the former primary rightly won. The test now measures that speed, and makes three seconds' worth. |
+| `WriterCommitsAcrossLocksThatDoNotCount` | Unknown | "The transaction's snapshot has expired", once, on a machine 2.3 times slower than its weights. By reading, that takes a gateway that the oracle has not heard for 3 s, a new oracle that has not heard it within 0.5 s, or a new term. The logs were lost, so a failed test now prints its nodes' warnings. A slow machine also runs fewer tests at once. |

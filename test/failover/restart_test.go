@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/floor"
 	"github.com/sluicedb/sluice/internal/tools/health"
@@ -92,9 +93,28 @@ func floorFile(t testing.TB, n health.Node) string {
 	return string(regexp.MustCompile(floor.Memory + `/sluice-floor-\w+`).Find(maps))
 }
 
+const fullFile = 1 << 30
+
+// filesReadIn returns how many full files with no data this machine could read in that time, at best.
+func filesReadIn(t testing.TB, limit time.Duration) int {
+	file, err := os.Create(filepath.Join(t.TempDir(), "sparse"))
+	testcluster.Check(t, err)
+	defer file.Close()
+	testcluster.Check(t, file.Truncate(fullFile))
+	chunk, quickest := make([]byte, 1<<20), limit
+	for range 100 {
+		began := time.Now()
+		_, err := file.ReadAt(chunk, 0)
+		quickest = min(quickest, time.Since(began))
+		testcluster.Check(t, err)
+	}
+	return int(limit / quickest / time.Duration(fullFile/len(chunk)))
+}
+
 // The power fails while the primary has WAL that it has not sent. Its files are too large to be read within an election.
 func TestShardServesWhileItsFormerPrimaryReadsItsFiles(t *testing.T) {
-	const tables, fullFile = 16, 1 << 30
+	tables := max(16, filesReadIn(t, 3*time.Second))
+	t.Log(tables, "tables")
 	s := newScene(t)
 	s.check()
 	session, postgres := cluster.Session(t, 0), directly(t, s.primary)
