@@ -34,6 +34,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [one-beat](one-beat.md) | Must each statement of a transaction wait for a beat? |
 | | [replication](replication.md) | Who sends the WAL, and when? |
 | | [relay](relay.md) | How does a standby's node learn of a flush without a second trip? |
+| | [commit-path](commit-path.md) | How near can a multi-shard commit get to its floor? |
 | | [lag](lag.md) | Why did a failover, a restart and another writer's commit grow with the data? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |

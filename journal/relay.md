@@ -54,6 +54,8 @@ Only the last pair had the host to itself. In the relay's second run over 0.1% o
 
 ## What is left
 
+*Both ideas below have since been [priced, and the first built](commit-path.md). Neither is in the product.*
+
 A node wakes three times for a flush: for the WAL, and for both reports. PostgreSQL has no setting that leaves out only the first report, and a Unix socket's poll ignores `SO_RCVLOWAT`.
 
 **The node could write the segment itself**, sync it and acknowledge, in one wake-up. It would pass the same bytes to the receiver five times a second, and at once at each new segment, so that PostgreSQL still makes the files. That takes two of the four wake-ups out of the row. Receivers used about 240 µs for each flush in the runs above, much of it in the sync, which would stay. With 0.2 flushes a statement we guess at 3% of the servers' time. It needs a blocking sync in the node, and another way for a dozen tests and faults to stop replication, since they freeze receivers.

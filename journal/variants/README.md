@@ -14,6 +14,9 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [far-epochs](far-epochs.patch), four variants in turn | ed59babb | [epochs](../epochs.md#on-a-slow-network) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
 | [open-loop-or-no-nests](open-loop-or-no-nests.patch), with `ALWAYS_OPEN=1` or `NO_NESTS=1` | 961b8715 | [where-the-time-goes](../where-the-time-goes.md) |
+| [commit-path-turns](commit-path-turns.patch), run by its `price.sh`; it loses commits in any crash | 961b8715 | [commit-path](../commit-path.md) |
+| [standby-writes](standby-writes.patch), and on top of it [commit-path-runs](commit-path-runs.patch), run by its `whole.sh`, which loses commits too | fc083186 | [commit-path](../commit-path.md) |
+| [prompt-votes](prompt-votes.patch) | 16509ec7 | [commit-path](../commit-path.md) |
 | [no-outcome-rows](no-outcome-rows.patch) | e21a1ec | [commit](../commit.md) |
 | [prepare-with-statements](prepare-with-statements.patch) | 949a3d8 | [commit](../commit.md) |
 | [link-writes-each-frame](link-writes-each-frame.patch), [normal-scheduling](normal-scheduling.patch), [standard-sockets](standard-sockets.patch) | da2364b | [wake-ups](../wake-ups.md) |
