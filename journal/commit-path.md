@@ -50,7 +50,7 @@ The logs are stand-ins. They sync as many bytes as the WAL has grown, but nobody
 
 ## Whole runs
 
-The same shape, in runs of 18 s. [Each of three fresh clusters](variants/commit-path-runs.patch) ran all six, in random order. The CPU includes the logs'. Nothing was refused, and every check passed.
+The same shape, in runs of 18 s, with each variant as a switch in one build. [Each of three fresh clusters](variants/commit-path-runs.patch) ran all six, in random order. The CPU includes the logs'. Nothing was refused, and every check passed.
 
 | Variant | Offered | µs a statement | Checkout's median, ms | Its p99 | Single-shard p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -113,4 +113,4 @@ First remove the stalls, and repeat the whole runs. If shared logs then hold 15%
 3. **Add the machine's log,** as a process that may hang, to which primaries connect directly. A hop through the standby's node would bring back its wake-ups. It raises the member's [floor](floor.md) before it acknowledges, and stops at a fence. Two members of a shard never share one, and a damaged one puts all its members in doubt. A member copies its entries into its segments before PostgreSQL starts, and they are dropped once those are synced.
 4. **Write both logs side by side.** A standby may then be ahead of its primary's disk. `CheckFork`, `writtenMark` and the standby's `sharedMark` in `shard/postgres` all assume that it never is.
 
-The stand-ins had eight primaries to a log. A machine with fewer gains less, and with one it gains 4%.
+The stand-ins had eight primaries to a log. A machine with fewer gains less, and with one, the design with votes gained 4%.
