@@ -24,7 +24,7 @@ So the gain came from keeping cores busy, more than from keeping shards apart. B
 `internal/cores` follows the load, ten times a second.
 
 - **Threads.** A node starts with `GOMAXPROCS` 1, adds threads while they are over 95% busy, and drops one when the rest could carry the load. That replaced the fixed shares that `sluice up` gave, and nodes started by hand get it too.
-- **Nests.** A primary confines itself and its backends to a few cores. It adds an idle core while its own are over 85% busy, and gives up its busiest when it has more than its own work needs. Nodes do not talk about it: each starts at a place given by its shard's number, and those two rules pull overlapping nests apart. A statement that runs for 10 ms is set free.
+- **Nests.** A primary confines itself and its backends to a few cores. It adds an idle core while its own are over 85% busy, and gives up its busiest when it has more than its own work needs. Nodes do not talk about it: each starts at a place given by its shard's number, and those two rules pull overlapping nests apart. A statement that runs for 10 ms is set free, and so is a nest that has [no processor to itself](fixed-costs.md#nests-seats-thrift-and-lanes).
 
 Commit f436c22 against its parent, alternately on an otherwise idle machine, 8 shards on 24 cores, 3 s runs:
 

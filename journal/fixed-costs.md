@@ -4,9 +4,27 @@
 
 With 64 shards of 3 on 26 cores, 90aa9339 did 13,000 to 23,000 statements a second in a closed loop, where our first version did 28,000 to 31,000. On 20 shards it was 1.4 times as fast as that version.
 
+Three causes were found and removed. **The gap is not closed.** Afterwards the closed loop did about 20,000 a second, and an open loop at that rate collapsed. The first version was not run on that machine, so the rest of its lead is not explained. The aim was 28,000 within the p99.
+
 ## Method
 
 Variants of one build took turns of 3 or 4 s in one run, on a quiet machine of 32 AMD EPYC cores. A script summed the processes' times by kind. Each figure has 4 to 9 s behind it, so **differences of under a tenth are noise.** The shapes are 8 shards on 10 cores, 20 on 26 and 64 on 26, with 2, 4 and 12 gateways.
+
+| Cores in a closed loop, with no spares | Statements a second | Gateways | Primaries' nodes | Their backends | Standbys' nodes | Receivers and replay | Switches a statement |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 shards | 41,600 | 3.8 | 5.5 | 8.9 | 1.1 | 1.4 | 6.5 |
+| 64 shards, with no nests or seats | 21,100 | 3.1 | 6.9 | 7.2 | 1.9 | 3.2 | 13.7 |
+| 64 shards, idle | 0 | 0.1 | 0.8 | 0.04 | 1.2 | 0.1 | |
+
+A line through the first two rows gives a shard under load about a fifth of a core that does not depend on its rate, or 12 cores for 64. An idle one takes a thirtieth. So **most of the fixed cost is not timers.** My reading is that it is what a busy shard shares among its statements: about 100 flushes a second, each with its trip to a standby, and wake-ups that find one request and cold caches.
+
+On 16 shards and 7 cores of a slower machine, these were the 62,000 switches a second:
+
+| Primaries' backends | Their nodes | Standbys' nodes | Receivers | Meta nodes | Kernel workers |
+| --- | --- | --- | --- | --- | --- |
+| 30%, over a quarter of them in `fdatasync` | 26% | 17% | 11%, most in `fdatasync` | 4% | 4% |
+
+Go's monitor thread made a sixth of them all. On that shape the first version did 8,000 a second and this one 7,600, in one run each, so the gap needs the full size to show.
 
 ## Spare backends
 
@@ -23,7 +41,7 @@ Every pool reached its limit: 8,200 backends for 1,500 sessions. A log of each s
 
 My first rule only made demands wait for as long as the last start took. A cold cluster's checkouts then waited 116 ms for backends. Most backends in use are idle in a transaction, so a shard needs them however busy its processors are. Now that wait only filters bursts, and the rest between starts is divided by the length of the queue.
 
-This has no timing of its own. An open loop at the machine's capacity still fills every pool from cold, and collapses.
+This has no timing of its own. After a primary's kill in a closed loop on four cores, the new pool had 32 backends at the second look, a second later, against 27 before. An open loop at the machine's capacity still fills every pool from cold, and collapses.
 
 ## Nests, seats, thrift and lanes
 
@@ -41,3 +59,22 @@ Only nests lose anywhere. With more primaries than processors, two or three shar
 ## The hot shard was a wrong guess
 
 At 20 shards a closed loop has a single-shard p99 of 300 ms, with four cores idle. That looked like one shard held to too few. But the busiest shard used 1.07 cores in its nest and 1.02 without, and 3.4 cores still idled. Borrowing sooner changed nothing, and nor did more threads for the node. The late transactions had waited longest for **admission**: 44 ms on average, against 19 for links and 14 for backends.
+
+## What gained nothing
+
+| Idea | Finding |
+| --- | --- |
+| No page guard, at 64 shards | 20,000 a second against 19,600. |
+| Epochs of up to 25 ms, and 10 when pressed | Receivers and replay took 2.2 cores against 2.8 in a like turn, for the same 19,900 a second. |
+| Not listing an idle member's files while their change times stand | That listing was 38% of an idle standby in one profile. Side by side, 12 members took 2.9 s in 15 s with the change and 2.8 without. |
+| Waking the monitor thread only once in 256 KiB of a standby's WAL | 371,000 switches against 368,000, side by side. |
+
+The last two are [one patch](variants/quieter-members.patch), and the [switches](variants/scheduling-switches.patch) another.
+
+## What to do next
+
+1. Run the first version and this one in turn at 64 shards, with each kind of process's time.
+2. Share flushes among the shards of a machine. Nothing in a shard's own settings makes them fewer.
+3. Keep a cold overload from filling every pool. It ended with 11,400 backends.
+4. An idle primary switches 120 times a second, and a standby 60. The look for bulk writers every 50 ms is the primary's most frequent timer. After a load, the scrub was 40% of an idle primary.
+5. A new shard of three runs `initdb` four times, since each member proves the same program's snapshots. By a profile, the three proofs are about 30% of a new cluster's start.

@@ -26,7 +26,7 @@ Raising the group's weight, through `/proc/self/autogroup`, does work. Beside a 
 - **Claims.** On a machine that is filling up, a gateway claims a processor for each thread that it keeps busy. A claim is an abstract Unix socket, so it needs no file or agreement, and ends with its process. Nests keep off claimed processors. Standbys, checkpoints and long statements may still use them.
 - **Thrift.** The first version took seats and gained little, because the gateways soon had two threads, and two cost 30 to 40% more than one: each goroutine that becomes ready wakes the other thread. That extra cost then made one thread look too little. So a seated gateway is slow to add a thread, and now and then tries to do with one less, ever more seldom if that fails.
 - **When a thread is full.** Two rules failed. Running plus waiting always exceeded one, even on a seat; probably Go's monitor thread waits there too. And running alone says little, because batches shrink until they fill 80 to 90% of a thread. With both, a trace showed the gateway flipping between one thread and two. Now it adds one when goroutines have queued for over 2 ms, or it has not paused at all, for 0.4 s. That delay is about 50 µs in the open loop, and 350 in a closed one.
-- **Spare threads.** Thrift made checkouts late once a gateway needed over one thread. It now [gives way while the machine has room](ten-minutes.md).
+- **Spare threads.** Thrift made checkouts late once a gateway needed over one thread. It now [gives way while the machine has room](ten-minutes.md). Seats and thrift were [measured on other shapes](fixed-costs.md#nests-seats-thrift-and-lanes) too.
 - **Small machines.** With two gateways on 6 cores, seats that were half idle cost 5 to 10% of a closed loop. A seat may now leave at most 7% of the machine idle.
 
 ## What it gains

@@ -15,6 +15,12 @@ Once a pulse, a gateway or primary that has work reads counters which exist anyw
 
 Go's flight recorder was left out without a trial. It traces every switch of a goroutine, all the time, and sees neither PostgreSQL nor the disk nor the host. `/debug/pprof/trace` is still there for a stall that the record blames on the node itself.
 
+## What it has shown
+
+One run of 170 s had 4 shards of 3 on 7 cores at 4,000 statements a second, on a disk that other clusters used too. Its primaries logged 12 stalls of 0.5 to 1.5 s, at five moments, and blamed the disk for ten. Where the log was read closely, the disk had been writing 0.5 to 2.4 GB a second, and a write took 5 to 42 ms in place of about one. The record does not say whose pages those were.
+
+The gateway stalled at four of those moments too, waiting for several shards at once. **No stall of one shard on a quiet machine has been caught, so those are still unexplained.** That needs ten minutes on a quiet machine. The recorder's own cost was not measured: it is about a dozen reads of `/proc` twice a second, and none on an idle node.
+
 ## What it cannot see
 
-A stall of under half a second may fall between two looks, and then has waits and shortages but no sight of PostgreSQL. Standbys and meta nodes keep no record: theirs show as `durability` on the primary, and `tick` on the gateways.
+A stall of under half a second may fall between two looks, and then has waits and shortages but no sight of PostgreSQL. Standbys and meta nodes keep no record: theirs show as `durability` on the primary, and `tick` on the gateways. `idle` and `stolen` are of the whole machine, even if the node may use only a part.
