@@ -48,15 +48,16 @@ func New() (*Alarm, error) {
 
 // Set replaces the time at which the alarm rings, which must be positive and may be past.
 func (a *Alarm) Set(at time.Duration) {
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
 	// Either call fails only after Close.
-	_ = a.raw.Control(func(fd uintptr) { _ = unix.TimerfdSettime(int(fd), unix.TFD_TIMER_ABSTIME, &spec, nil) })
+	_ = a.raw.Control(func(fd uintptr) {
+		_ = unix.TimerfdSettime(int(fd), unix.TFD_TIMER_ABSTIME, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}, nil)
+	})
 }
 
 // Wait returns true when the alarm rings, and false once it is closed.
 func (a *Alarm) Wait() bool {
-	var rings uint64
 	return nil == a.raw.Read(func(fd uintptr) bool {
+		var rings uint64
 		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
 		return errno == 0
 	})

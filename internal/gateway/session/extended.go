@@ -85,7 +85,7 @@ func (s *session) bind(body []byte) error {
 	if st.shape != nil {
 		p.bind = textBind(st.shape.Values, args.ResultFormats)
 	} else {
-		p.bind = s.reader.Keep(raw)
+		p.bind = s.keepArguments(raw)
 	}
 	p.boundUnder = s.settings.Current
 	p.formats = p.bind[len(p.bind)-len(args.ResultFormats):]

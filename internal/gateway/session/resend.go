@@ -56,6 +56,14 @@ func (s *session) noteBind(body []byte) {
 	r.binds = append(r.binds, binding{st, bytes.Clone(arguments)})
 }
 
+// keepArguments returns those of the Bind being handled in memory of their own, which noteBind may have made already.
+func (s *session) keepArguments(arguments []byte) []byte {
+	if binds := s.request.binds; len(binds) > 0 && bytes.Equal(binds[len(binds)-1].arguments, arguments) {
+		return binds[len(binds)-1].arguments
+	}
+	return s.reader.Keep(arguments)
+}
+
 // noteRefusal follows a statement's error.
 func (s *session) noteRefusal(err error) {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Routine == routineRevalidate && !s.tx.block {

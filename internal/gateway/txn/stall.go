@@ -95,7 +95,7 @@ func (t *Txn) Idle() {
 func (t *Txn) EndStatements() {
 	if t.HasSnapshot() && len(t.active) == 0 {
 		t.mu.Lock()
-		defer t.unlock()
+		defer t.unlockOwn()
 		t.core.EndStatements()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/shards"
@@ -115,6 +116,8 @@ type receiver struct {
 	stream  *attempt.Stream
 	port    proof.Stream
 	conduct *straggler.Shard
+	// closed says that the attempt has ended the stream, so that the shard's end of it is no news.
+	closed atomic.Bool
 }
 
 func (r *receiver) Send(m link.Message) {
@@ -127,8 +130,12 @@ func (r *receiver) Send(m link.Message) {
 	r.port.Send(m)
 }
 
+func (r *receiver) Close() {
+	r.closed.Store(true)
+	r.port.Close()
+}
+
 func (r *receiver) SendLast(m link.Message) { r.port.SendLast(m) }
-func (r *receiver) Close()                  { r.port.Close() }
 func (r *receiver) Beaten() bool            { return r.port.Beaten() }
 
 // Receive implements link.Handler.
@@ -201,6 +208,9 @@ func deliver(c *attempt.Call, rows *buffer) {
 
 // Closed implements link.Handler.
 func (r *receiver) Closed(err error) {
+	if r.closed.Load() {
+		return
+	}
 	r.txn.mu.Lock()
 	defer r.txn.unlock()
 	if c := r.stream.Running(); c != nil {

@@ -105,7 +105,7 @@ func (t *Txn) Begin(o Options) {
 	t.habit, t.reuse = nil, reuse{}
 	t.troubled.Store(false)
 	t.mu.Lock()
-	defer t.unlock()
+	defer t.unlockOwn()
 	t.core.Begin(&o)
 	t.resetPath()
 }
@@ -209,7 +209,7 @@ func (t *Txn) Record() { t.options.Flags |= shardwire.Record }
 // BeginWrite says that the next batches prepare a write, although they may only read. Earlier rows then wait as for the write itself.
 func (t *Txn) BeginWrite() {
 	t.mu.Lock()
-	defer t.unlock()
+	defer t.unlockOwn()
 	t.core.BeginWrite()
 }
 

@@ -69,9 +69,14 @@ func (t *Txn) signal() {
 	}
 }
 
-// unlock follows every step of the attempt. It publishes what the Manager reads without the lock, and
-// wakes the session. Any step may be the one that it waits for, or may make the attempt wait for unread rows.
+// unlock follows a step of the attempt, and wakes the session. Any step may be the one that it waits for, or may make the attempt wait for unread rows.
 func (t *Txn) unlock() {
+	t.unlockOwn()
+	t.signal()
+}
+
+// unlockOwn will do for the session's own steps, since it looks before it waits. It publishes what the Manager reads without the lock.
+func (t *Txn) unlockOwn() {
 	if pinned := t.core.Pinned().Tick; pinned != t.pinned.Load() {
 		t.pinned.Store(pinned)
 	}
@@ -79,7 +84,6 @@ func (t *Txn) unlock() {
 		t.deadline.Store(deadline)
 	}
 	t.mu.Unlock()
-	t.signal()
 }
 
 // start waits until the attempt is free, and has it take a step with the latest options.
@@ -89,7 +93,7 @@ func (t *Txn) start(step func()) error {
 		if !t.core.Busy() {
 			t.configure()
 			step()
-			t.unlock()
+			t.unlockOwn()
 			return nil
 		}
 		t.mu.Unlock()

@@ -86,6 +86,7 @@ type Watcher interface {
 type ticket struct {
 	serial  uint64
 	waiters []waiter
+	few     [8]waiter
 	// done, if anyone waits for it, is closed once answer is set.
 	done   chan struct{}
 	answer beat.Answer
@@ -135,6 +136,9 @@ func (c *Client) Notify(listener Listener, serial uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.ticket(false)
+	if t.waiters == nil {
+		t.waiters = t.few[:0]
+	}
 	t.waiters = append(t.waiters, waiter{listener, serial})
 }
 

@@ -72,7 +72,7 @@ func (n *notices) watch(fd int, dir string) error {
 	})
 }
 
-// watchWrites must not run beside read.
+// watchWrites must not run beside a reader.
 func (n *notices) watchWrites(name string) (err error) {
 	failure := n.raw.Control(func(fd uintptr) {
 		err = n.dir.WithDescriptor(func(root int) error {
@@ -93,7 +93,7 @@ func (n *notices) takeWrite(watch int32, events uint32) {
 	}
 }
 
-// await returns once there is a notice. It may run beside read.
+// await returns once there is a notice. It may run beside a reader.
 func (n *notices) await() error {
 	return n.raw.Read(func(fd uintptr) bool {
 		size, err := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
@@ -101,9 +101,9 @@ func (n *notices) await() error {
 	})
 }
 
-// read visits the files and directories that have gone, or that PostgreSQL may no longer open. It does not wait.
-func (n *notices) read(visit func(name string)) error {
-	return n.raw.Control(func(fd uintptr) {
+// reader returns a function that visits the files and directories that have gone, or that PostgreSQL may no longer open. It does not wait.
+func (n *notices) reader(visit func(name string)) func() error {
+	read := func(fd uintptr) {
 		for {
 			// An ordinary call would wake Go's monitor thread for each answer.
 			size, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&n.buffer)), uintptr(len(n.buffer)))
@@ -121,7 +121,8 @@ func (n *notices) read(visit func(name string)) error {
 				rest = rest[end:]
 			}
 		}
-	})
+	}
+	return func() error { return n.raw.Control(read) }
 }
 
 func (n *notices) take(fd int, name string, events uint32, visit func(string)) {

@@ -26,6 +26,8 @@ type removals struct {
 
 	mu      sync.Mutex
 	notices *notices
+	// read is made once, since it comes before every answer.
+	read func() error
 	// suspects are still to be judged, oldest first.
 	suspects []string
 	// lost is the sign of a loss, and ended why the suspects will stay.
@@ -44,7 +46,7 @@ func watchRemovals(tracker *Tracker) (*removals, error) {
 		return nil, fmt.Errorf("cannot watch for removed files; raise fs.inotify.max_user_instances and max_user_watches: %w", err)
 	}
 	r := &removals{tracker: tracker, notices: notices, heard: make(chan struct{}, 1), draws: newDraws()}
-	notices.onWrite = r.draws.changed
+	notices.onWrite, r.read = r.draws.changed, notices.reader(r.suspect)
 	if notices.eachClosed(r.suspect); tracker.OwesCheckup() {
 		r.suspect(anyName)
 	}
@@ -83,7 +85,7 @@ func (r *removals) await() error {
 func (r *removals) look() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.notices.read(r.suspect); err != nil {
+	if err := r.read(); err != nil {
 		return err
 	}
 	switch {

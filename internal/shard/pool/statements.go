@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unique"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
@@ -36,6 +37,8 @@ type statements struct {
 type cache map[string][]prepared
 
 type prepared struct {
+	// text keeps the cache's key the same string on all backends, so that comparing it reads memory that is in use.
+	text  unique.Handle[string]
 	name  string
 	types []uint32
 	runs  int
@@ -74,8 +77,9 @@ func (b *Backend) queueParse(c cache, sql string, types []uint32) string {
 	}
 	if c != nil && !s.full() && !readsClock(sql) {
 		// The caller's text may point into a much larger request.
-		name, sql = rand.Text(), strings.Clone(sql)
-		c[sql] = append(c[sql], prepared{name, slices.Clone(types), 1})
+		text := unique.Make(sql)
+		name, sql = rand.Text(), text.Value()
+		c[sql] = append(c[sql], prepared{text, name, slices.Clone(types), 1})
 		s.weight.noteRun(1)
 		s.count, s.bytes = s.count+1, s.bytes+len(sql)
 		s.parsing = append(s.parsing, parse{c, sql})

@@ -20,6 +20,17 @@ type inlet struct {
 	branch *branch
 }
 
+// request is a Request with room for its first statement.
+type request struct {
+	shardwire.Request
+	statement [1]shardwire.Statement
+}
+
+func (r *request) ready() *shardwire.Request {
+	r.Statements = r.statement[:0]
+	return &r.Request
+}
+
 var spareBranches = sync.Pool{New: func() any { return new(branch) }}
 
 // Receive implements link.Handler.
@@ -30,8 +41,7 @@ func (in *inlet) Receive(kind link.Kind, payload []byte) {
 	if !in.begun {
 		in.begun, first = true, spareBranches.Get().(*branch)
 		*first = branch{stream: in.stream, inlet: in}
-		first.request.Statements = first.statement[:0]
-		e.Request = &first.request
+		e.Request = first.request.ready()
 	}
 	err := in.decode(&e, kind, payload)
 	if err == nil && kind == shardwire.KindRequest {
@@ -62,7 +72,7 @@ func (in *inlet) decode(e *core.Event, kind link.Kind, payload []byte) error {
 	switch kind {
 	case shardwire.KindRequest:
 		if e.Kind = core.Requested; e.Request == nil {
-			e.Request = new(shardwire.Request)
+			e.Request = new(request).ready()
 		}
 		if !link.IsOwn(payload) {
 			payload = bytes.Clone(payload)

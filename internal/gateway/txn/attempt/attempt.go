@@ -226,7 +226,7 @@ func (a *Attempt) Begin(o *Options) {
 
 func (a *Attempt) reset(id txid.Attempt) {
 	a.view.inherited = false
-	a.try = try{id: id, level: a.options.Level, streams: a.streams[:0], awaited: a.awaited[:0], view: a.view.emptied(), debts: a.debts.Emptied()}
+	a.try = try{id: id, level: a.options.Level, streams: a.streams[:0], awaited: a.awaited[:0], view: a.view.emptied(), debts: a.debts.Emptied(), tables: a.tables.emptied()}
 }
 
 // Configure sets the options for what follows. The level counts only until the attempt has Started.
@@ -464,6 +464,6 @@ func (a *Attempt) Expire() {
 
 // Forget frees what a transaction that has ended still refers to. Its id and the history stay.
 func (a *Attempt) Forget() {
-	a.streams, a.awaited, a.view = nil, nil, view{}
+	a.streams, a.awaited, a.view, a.tables = nil, nil, view{}, tableLocks{}
 	a.reset(a.id)
 }

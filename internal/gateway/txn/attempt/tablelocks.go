@@ -19,6 +19,14 @@ type tableLocks struct {
 	count bool
 }
 
+// emptied keeps a little memory for the next attempt.
+func (t *tableLocks) emptied() tableLocks {
+	if cap(t.held) > 4 {
+		return tableLocks{}
+	}
+	return tableLocks{held: t.held[:0]}
+}
+
 type heldLock struct {
 	shardwire.TableLock
 	// since is the time from which a read counts in place of At, once the snapshot has moved there.
