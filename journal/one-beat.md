@@ -42,4 +42,8 @@ The main job on 8 shards of 3 and ten cores of a quiet machine, at scale 0.04. C
 | 15,000 | before | 152, 76, 65 | 30.0, 22.3, 21.5 | 8.3, 6.3, 6.2 | 559, 511, 519 |
 | | after | 93, 106, 101 | 22.0, 23.3, 22.5 | 5.4, 5.8, 5.3 | 527, 532, 526 |
 
-That is far less than the prototype's third, and **at 15,000 it lost two pairs of three**. A busy shard takes as long as a beat, so the beat was mostly hidden behind the request. It also gathered the answers of a millisecond, which then left together: the gateways cost about 4 µs more without it.
+**At 15,000 it lost two pairs of three.** Like runs differ twofold there, so the two also took [turns](short-path.md#what-was-tried) of 0.4 s in one cluster at that rate. The checkouts' median fell from 17.6 to 15.6 ms, and a turn's p99 from 52 to 42. The cluster's processor time was the same: the gateways took 2 µs more, and the meta nodes 1.5 less.
+
+That is less than the prototype's third. A busy shard takes about as long as a beat, which is then mostly hidden behind the request. And a fifth of the sessions are at `READ COMMITTED`.
+
+Longer gaps between the remaining beats did not pay. At 5 ms the meta nodes saved 2 µs a statement, and the checkouts' p99 rose from 42 to 47 ms.
