@@ -23,13 +23,13 @@ A `REPEATABLE READ` snapshot must hold what was acknowledged before the transact
 | Errors, code, sequences, system tables | They tell of more than the ledger lists. |
 | An answer that shows a later commit | See below. |
 
-By reasoning, the third condition's last half is not needed: the round also covers each commit that an answer shows, so that answer is right at a later tick. With it taken out, no check of the clients' history failed. It stays because it makes the argument local, and costs little: such a statement has mostly waited for its row, and its beat has passed meanwhile.
+By reasoning, the third condition's last half is not needed: the round also covers each commit that an answer shows, so that answer is right at a later tick. With it taken out, 961 of 8,000 schedules spared such an answer, and none failed a check of the clients' history. It stays because it makes the argument local, and costs little: such a statement has mostly waited for its row, and its beat has passed meanwhile.
 
 ## Evidence
 
-The simulation ran 50,000 random schedules and seven new directed ones. A check named `dates` judges each answer that is spared. Nine bugs are planted. Random schedules find three, and directed ones the others. Two directed schedules first showed nothing. In one the oracle was still late at the second statement, which then had a round anyway. In the other a read behind a write went out in a Request of its own.
+The simulation passed 20,000 random schedules, which spared 421,000 answers, and seven new directed ones. A check named `dates` judges each answer that is spared. Nine bugs are planted. Random schedules find three, and directed ones the others. Two directed schedules first showed nothing. In one the oracle was still late at the second statement, which then had a round anyway. In the other a read behind a write went out in a Request of its own.
 
-One of the 50,000 broke `promptness`, with no beat involved: two reruns that reserve a table waited a second for each other's transactions, which no probe follows.
+Seed 39568 breaks `promptness`, by its trace with no beat involved. A rerun that reserves a table on two shards and a writer on both waited a second for each other. That is not mended.
 
 ## What it gains
 

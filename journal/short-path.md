@@ -15,7 +15,7 @@ The main job at 18,000 statements a second, on 8 shards of 3 and ten cores of a 
 
 All that could be compiled is in `execute`, which is 3% of the gateway. The plan already holds the route and the access, and the link already sends each text once. Two fifths of `sendto` is waking the receiver's processor.
 
-On a crowded machine, 70% of the gateway's samples outside the kernel follow an access to memory. They are spread over thousands of instructions: the top 30 have an eighth, and the top 300 under half. A small program there walked 128 KB at 6 ns a step. After a pause of 1 ms it took 32 ns, and after 3 ms 100, asleep or spinning. So on a shared host nothing stays in a cache for as long as a request is away.
+On a crowded machine, 70% of the gateway's samples outside the kernel follow an access to memory. They are spread over thousands of instructions: the top 30 have an eighth, and the top 300 under half. A small program there walked 128 KB at 6 ns a step. After a sleep of 1 ms it took about 35 ns, and after 3 ms about 100, even if it spun meanwhile. So on a shared host nothing stays in a cache for as long as a request is away.
 
 ## What was tried
 

@@ -73,7 +73,7 @@ func (w *world) checkHistory() {
 			w.checkDebts(try)
 		}
 	}
-	if w.violatesOnly(terms, ticks, thrift) {
+	if w.violatesOnly(terms, ticks, thrift, dates) {
 		w.checkOrder(t)
 	}
 }
