@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -144,6 +145,27 @@ func TestAMoveAsksForNoLockBesideALongTransaction(t *testing.T) {
 	testcluster.Check(t, err)
 	s.Want("60040", "SELECT count(*) FROM t")
 	s.audit("t", "b")
+}
+
+func TestAMoveThatIsFarBehindSetsItsWritersDelay(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s.addGates()
+	s.Run("CREATE TABLE t (a int, pad text); ALTER TABLE t ALTER pad SET STORAGE EXTERNAL")
+	writer, first := s.cluster.Session(t, 0), testcluster.Dial(t, s.cluster.SocketDSN(s.cluster.Primary(t, 0)))
+	open, wait := s.startHeld(following, "create_distributed_table_concurrently('t', 'a')")
+	writer.Run("INSERT INTO t SELECT g, (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 70000) n) FROM generate_series(1, 17) g") // each takes a step
+	first.Run("UPDATE sluice.twins SET delay = 100000")
+	began := time.Now()
+	if writer.Run("INSERT INTO t VALUES (0), (0), (0)"); time.Since(began) < 300*time.Millisecond {
+		t.Error("the writer was not delayed")
+	}
+	open = s.holdAt(switching, open)
+	first.Want("0", "SELECT delay FROM sluice.twins")
+	open()
+	_, err := wait()
+	testcluster.Check(t, err)
+	s.Want("20|38080000", "SELECT count(*), sum(length(pad)) FROM t")
+	s.audit("t", "a")
 }
 
 func TestTwinsGoWithTheirGateway(t *testing.T) {

@@ -157,6 +157,7 @@ func (c *change) awaitCalm(u users, rest time.Duration, deadline time.Time, prep
 // hurry has the transaction's later waits for locks end after briefPatience.
 func (c *change) hurry() {
 	patience := min(briefPatience, cmp.Or(c.Options.LockTimeout, briefPatience))
+	c.hurried = time.Now()
 	c.Txn.SetLockTimeout(patience)
 	c.Txn.SetSettings(c.Options.Settings.With("lock_timeout", strconv.FormatInt(patience.Milliseconds(), 10)))
 }
@@ -183,11 +184,10 @@ func (c *change) briefly(options txn.Options, u users, prepare func() error, wor
 			statement := c.Statement
 			statement.Txn, statement.Options = own.Txn, own.Options
 			own.Statement = statement
-			defer func() { options.FirstAttempt = own.Txn.Attempt().N + 1 }()
-			began = time.Now()
+			defer func() { options.FirstAttempt, began = own.Txn.Attempt().N+1, own.hurried }()
 			return work(own)
 		})
-		if u.tables != nil && (err != nil || !u.writers) {
+		if !began.IsZero() && u.tables != nil && (err != nil || !u.writers) {
 			slog.Info("a change of placement has asked for its locks", "table", u.tables[0].QualifiedName(), "took", time.Since(began).Round(time.Millisecond), "error", err)
 		}
 		restart, restarts := errors.AsType[*attempt.RestartError](err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/twin"
@@ -21,6 +22,8 @@ type replacement struct {
 	replaces bool
 	moves    []*twin.Move
 	stage    stage
+	// hurried is when the transaction began to ask for its tables' locks.
+	hurried time.Time
 }
 
 type stage byte
