@@ -83,8 +83,14 @@ The first version, with `pgbench` on four unreplicated shards, at a load of abou
 
 The pause grew with the size. Those runs dropped the old files in the switch, and `COMMIT PREPARED` removes files before it lets go of its locks. They now go in a transaction of their own. The next run had two shorter pauses and two longer ones, so on this machine that gain is not shown. We have not found where those two fell.
 
+## Checks
+
+`test/twins` holds a move at each of eight steps, by a gate that it writes into shard 0's functions. Under checked transfers it then races that step with drawn DDL, a split, a restore point, an import and the death of either primary, and runs `amcheck` on every shard. Failovers, restore points and a following import must not even cause a refusal. `sluice verify` has `move-table` and `overlap-move`.
+
 ## Left open
 
-- A failover starts the table's copy again, since that is one transaction.
-- Backends hash the keys, at several times the cost of copying a row. The gateway could.
-- `sluice verify` does not move tables. `test/twins` does, under writers, failovers and crashes of the gateway, and runs `amcheck` afterwards.
+- The switch's pause is about half a second of processor time on catalogs, spread over dozens of functions. Where `sluice verify` had ten times the work that three cores could do, it took 5 to 14 s, with its wait for the schema's lock. That load's own migrations took as long. The other shards could run the statement beside shard 0, and not after it, which would save about a third.
+- A partitioned table's leaves are followed and swapped one after another, so the pause grows with their number. That is not measured.
+- Reading, dealing and writing take turns. The gateway could deal one round while the shards do the next.
+- A split ends a move, which could begin again by itself.
+- A reference table can be made online only as part of a `SELECT` that has one of the three calls.
