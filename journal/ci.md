@@ -120,9 +120,16 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Deep, most searches and old releases; stopped for lack of time | 10 processors of a busy machine | 16 min | 7,900 | none of those that ended |
 | Gate, 078440bd, with dependencies compiled | idle, and slow | 16 min 43 s | 20,800 | `TestASplitAtTheEndOfAGlobalKeysBuild`, by [a race of its own](tests-that-failed-by-chance.md) |
 | Gate, 880a7a56, the same | the same | 17 min 53 s | 22,700 | `TestARowMovesBackWhileASplitHasLeftItsCopy`, with 40001 "the schema has changed". It allows one second for retries, and shared its lane. That this was the cause is a guess; it is now marked as timed. |
+| Deep, efa0efd5; stopped after 12 packages | idle, and slow | 10 min | | `TestASplitOutlivesANodeAtEachStep/split-decided`: a node that `Heal` had started was found stopped. The logs are lost, and it has not recurred. |
+| Gate, efa0efd5, on a cold cache | another machine, slower still | 21 min 5 s | 24,600 | `TestWriterCommitsAcrossLocksThatDoNotCount`, for an [unknown cause](tests-that-failed-by-chance.md) |
+| Gate, 961b8715, with dependencies compiled | a third machine, idle but for compilers | 11 min 47 s | 13,100 | none |
+| Deep, only the suite `long`, 65a0b1ea | 8 processors, shared with other tests | 48 min | 11,200 | none |
+| Gate, 5269cf16 | the third, idle but for compilers | 13 min 50 s | 15,600 | `TestShardServesWhileItsFormerPrimaryReadsItsFiles`, since the machine was [too quick](tests-that-failed-by-chance.md) |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
 The fourth run had nearly the same code as the third, yet every package took 15 to 70% more processor time, even those that only compute. The overlap explains a part at most. The likely cause is the virtual machine's host, which was not checked. So 12 minutes is not yet assured.
+
+The same tests have so taken from 13,100 to 24,600 CPU-seconds, and the product's deadlines do not stretch with that. The runner now compares the batches that have ended with their weights, and fills its lanes that much less, by up to 1.6 times. Whether that prevents failures is not shown.
 
 The deep tier has not yet run whole in this form. Its first weights, many of them guesses, plan 11 minutes, and the part that ran took over half as much again.

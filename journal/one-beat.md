@@ -29,7 +29,7 @@ By reasoning, the third condition's last half is not needed: the round also cove
 
 The simulation passed 20,000 random schedules, which spared 421,000 answers, and seven new directed ones. A check named `dates` judges each answer that is spared. Nine bugs are planted. Random schedules find three, and directed ones the others. Two directed schedules first showed nothing. In one the oracle was still late at the second statement, which then had a round anyway. In the other a read behind a write went out in a Request of its own.
 
-Seed 39568 breaks `promptness`, by its trace with no beat involved. A rerun that reserves a table on two shards and a writer on both waited a second for each other. That is not mended.
+Seed 39568 breaks `promptness`, by its trace with no beat involved. A rerun that reserves a table on two shards and a writer on both waited a second for each other. That is [not mended](bugs/rerun-and-writer-wait-a-second.md).
 
 ## What it gains
 
