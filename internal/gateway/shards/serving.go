@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/gateway/straggler"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -67,16 +68,21 @@ func (c *Cluster) ServingFrom(near int) int {
 	return slow
 }
 
-// FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it serves, else one from near on.
+// answers is serves for a shard that is not silent. One that is only slow counts, since a stand-in's description lacks the tables' OIDs.
+func (c *Cluster) answers(shard int) bool {
+	return c.serves(shard) && c.Conduct(shard).State() < straggler.Silent
+}
+
+// FirstOrStandIn picks a shard for a question that any can answer: shard 0 if it answers, else one from near on.
 func (c *Cluster) FirstOrStandIn(near int) int {
-	if c.Count() == 1 || c.serves(0) {
+	if c.Count() == 1 || c.answers(0) {
 		return 0
 	}
 	return c.ServingFrom(max(near, 1))
 }
 
-// AskFirstOrStandIn calls ask for the shard that FirstOrStandIn picks. A primary takes seconds to find that it cannot
-// serve. If it does so meanwhile, ask's context ends, and it is called again, as often as there are other shards.
+// AskFirstOrStandIn calls ask for the shard that FirstOrStandIn picks. If that shard falls silent meanwhile, or finds
+// that it cannot serve, ask's context ends, and it is called again, as often as there are other shards.
 func (c *Cluster) AskFirstOrStandIn(ctx context.Context, near int, ask func(ctx context.Context, shard int) error) error {
 	for range c.Count() - 1 {
 		shard := c.FirstOrStandIn(near)
@@ -84,9 +90,10 @@ func (c *Cluster) AskFirstOrStandIn(ctx context.Context, near int, ask func(ctx 
 		go func() {
 			defer stop()
 			for alarm.Sleep(asking, headStart) {
-				if !c.serves(shard) && c.serves(c.FirstOrStandIn(near)) {
+				if !c.answers(shard) && c.answers(c.FirstOrStandIn(near)) {
 					return
 				}
+				c.Conduct(shard).Asked(Now()) // so that it is probed, even if no transaction uses it
 			}
 		}()
 		err := ask(asking, shard)
