@@ -122,3 +122,11 @@ Two shards of three and one gateway on three crowded cores, at `--scale 0.003`, 
 | 2.7 times, from a cold start, 3,000 sessions | 37%, with refusals | 100%, with none |
 | From 60% to 3 times, 1,250 sessions | 70%; admitted p99 217 ms | 106%; 193 ms |
 | Closed loop of 4,000, just after that | 13%, with refusals | 95% or more, with none |
+
+## A cold start on many shards
+
+At full size, this gate still took 150,000 statements a second for a closed loop: 109,900 were served, 0.8% refused, and the median wait in the clients was 15 s. All sessions were busy within 0.3 s, which should have been long enough for the sign.
+
+But 64 windows at rest have 1,024 places, and a gateway had 1,667 sessions. The sign was looked for only once 100 waited, and only in sessions that had waited. By then the crowd had nearly stopped growing. It now counts from the crowd's first growth, and in each session's first transaction too.
+
+A model of that shape refused nothing before, and was 6 s late after 12. It is now shed, and a closed loop that starts just as slowly is not. The real run was not repeated.

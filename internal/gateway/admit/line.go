@@ -50,7 +50,7 @@ type Place struct {
 	queue    *[]*Place
 	verdict  chan error // nil unless it is waiting
 	retry    bool
-	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one waited, and then ran.
+	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one ran, after a wait or as its first.
 	refusedIn int
 	served    bool
 	rhythm    rhythm
@@ -76,7 +76,7 @@ func (p *Place) Leave() {
 		if l.ended++; !p.retry {
 			l.tally.ended++
 		}
-		if !p.since.IsZero() {
+		if !p.since.IsZero() || p.last == nil {
 			l.tally.served++
 			next.served = true
 		}

@@ -9,6 +9,8 @@ const (
 	// proof is for how many intervals sessions must stay away from a growing crowd. A closed
 	// loop's do so too while their client starts the rest, at over startRate in an interval.
 	proof, startRate = 8, 900
+	// growth is the least in an interval that counts while few wait.
+	growth = 16
 )
 
 // loop tells how clients answer a wait. In a closed loop each comes straight back with its next transaction. Waiting
@@ -28,15 +30,16 @@ type loop struct {
 	era int
 }
 
-// observe takes one interval's counts. They prove nothing unless many wait. Nor do late returns unless more are
+// observe takes one interval's counts. They prove nothing unless many wait, or the crowd is growing. Nor do late returns unless more are
 // pressing in, since a closed loop's sessions come back late while processors are short.
 func (l *loop) observe(d demand, many bool) {
 	follow(&l.served, float64(d.served), recentSpan)
 	follow(&l.returned, float64(d.returned), recentSpan)
 	follow(&l.queued, float64(d.queued), recentSpan)
 	follow(&l.paced, float64(d.paced), recentSpan)
-	if l.left, l.shown = max(l.left-1, 0), false; !many {
-		l.largest, l.signs = 0, 0
+	// With many shards the windows take most of a new crowd, so its growth counts before anybody waits.
+	if l.left, l.shown = max(l.left-1, 0), false; !many && d.held <= l.largest+growth {
+		l.largest, l.signs = d.held, 0
 		return
 	}
 	stayAway := l.served >= 0.25 && l.returned < l.served/4

@@ -49,7 +49,7 @@ type demand struct {
 	capacity          float64
 	// held counts the sessions that wait or have been admitted, and ended the transactions whose first attempts ended.
 	held, ended int
-	// served counts the attempts that ended after a wait, and returned the sessions that came straight back from such a one.
+	// served counts the attempts that ended after a wait or were their sessions' first, and returned the sessions that came straight back from such a one.
 	served, returned int
 	// queued counts all that began to wait, and paced those among them whose sessions have had time to spare.
 	queued, paced int
