@@ -33,6 +33,10 @@ It is judged ten times a second, against the median shard. An even overload or a
 
 The verdict takes 0.3 s, and A's window filled in half of that. So an attempt stops counting there as soon as it goes to a shard that has owed an answer for 20 ms. That is often wrong, and harmless: such an attempt is not using A.
 
+## Sequences
+
+A statement that draws a serial value waits for shard 0 inside its own shard's backend, which the gateway did not see. With shard 0 frozen, 130 such transactions left bystanders nothing for 3 s. A statement that is known to draw now counts as waiting for shard 0. That misses a branch's first statement, of which no answer has said that its backend is scarce, and draws in stored code.
+
 ## Figures
 
 Three shards and one gateway had four cores of a crowded machine. Interactive transfers arrived at 150 a second between shards 0 and 2, and at 200 a second from 0 to 1, for 15 s of a fault on shard 1. "A tenth" stops its primary for 90 ms in each 100. Each figure is one run, and is of the transfers that never touch it.

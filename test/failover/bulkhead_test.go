@@ -64,3 +64,35 @@ func TestWaitersForADownShardLeaveBackendsToOthers(t *testing.T) {
 	}
 	s.Want("98|98", "SELECT sum(n), count(*) FROM a WHERE n > 0")
 }
+
+// Each waits on its backend of shard 1 for a value that shard 0 would give.
+func TestWaitersForASequenceLeaveBackendsToOthers(t *testing.T) {
+	const waiters = 48
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1, ShardFlags: []string{"--max-backends=64"}})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE a (k int, id serial)", "SELECT create_distributed_table('a', 'k')")
+	key := s.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1")
+	const drawing = "INSERT INTO a (k) VALUES (%d)"
+	s.Run("BEGIN; "+drawing+"; COMMIT", key)
+	var sessions []testcluster.Session
+	for range waiters {
+		w := c.Session(t, 0)
+		w.RunEach("SET sluice.retry_timeout = '1s'", "BEGIN ISOLATION LEVEL READ COMMITTED")
+		w.Run("INSERT INTO a VALUES (%d, 0)", key)
+		sessions = append(sessions, w)
+	}
+	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
+	var answers []func() (string, error)
+	for _, w := range sessions {
+		answers = append(answers, w.Start(drawing, key))
+	}
+	madeWay := 0
+	for _, answer := range answers {
+		if _, err := answer(); strings.Contains(testcluster.WantError(t, err, "40001").Message, "others need the backends") {
+			madeWay++
+		}
+	}
+	if madeWay == 0 {
+		t.Error("none made way")
+	}
+}

@@ -61,7 +61,9 @@ func TestAClosedLoopThatStartsSlowlyOnManyColdShardsWaits(t *testing.T) {
 	refused := coldStart(t, func(w *world, pick func(*rand.Rand) *shard) {
 		clients := w.group()
 		for range 1667 {
-			clients.Go(func() { w.loopOver(1, 8*time.Second, func(*rand.Rand) *shard { return pick(rand.New(rand.NewPCG(uint64(w.scheduled), 0))) }) })
+			clients.Go(func() {
+				w.loopOver(1, 8*time.Second, func(*rand.Rand) *shard { return pick(rand.New(rand.NewPCG(uint64(w.scheduled), 0))) })
+			})
 			w.sleep(time.Second / 6900)
 		}
 		clients.Wait()

@@ -29,7 +29,7 @@ func (t *Txn) makeWay(named ...int) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, shard := range slices.Concat(named, t.core.RunningOn()) {
+	for _, shard := range slices.Concat(named, t.core.WaitsOn()) {
 		if !cluster.Straggles(shard) {
 			continue
 		}
@@ -47,6 +47,10 @@ func (t *Txn) makeWay(named ...int) error {
 // makeWayFor spares a straggler the work of an attempt that would then have to make way.
 func (t *Txn) makeWayFor(b *Batch) error {
 	cluster := t.manager.config.Shards
+	draws := b.Draws()
+	if draws { // so that its silence is noticed
+		cluster.Conduct(attempt.SequenceShard).Asked(shards.Now())
+	}
 	if t.place.Held() { // a window would fill before the verdict
 		for i, now := 0, shards.Now(); i < len(b.Statements); i++ {
 			if shard := b.Statements[i].Shard; cluster.Conduct(shard).MayStraggle(now) {
@@ -60,6 +64,9 @@ func (t *Txn) makeWayFor(b *Batch) error {
 	named := make([]int, len(b.Statements))
 	for i := range b.Statements {
 		named[i] = b.Statements[i].Shard
+	}
+	if draws {
+		named = append(named, attempt.SequenceShard)
 	}
 	return t.makeWay(named...)
 }

@@ -100,6 +100,24 @@ func (b *Batch) Changes() bool {
 	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Changes() })
 }
 
+// SequenceShard hands out the values of sequences. A statement that draws one on another shard waits for it on its backend.
+const SequenceShard = 0
+
+// draws leaves out stored code, which mostly only might.
+func draws(s *shardwire.Statement) bool {
+	return s.Access.Draws() && s.Access.Proved() && s.Access.NoCode()
+}
+
+// Draws reports whether a statement is likely to wait for the SequenceShard.
+func (b *Batch) Draws() bool {
+	for i := range b.Statements {
+		if draws(&b.Statements[i].Statement) {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *Batch) spansShards() bool {
 	return slices.ContainsFunc(b.Statements, func(s Statement) bool { return s.Shard != b.Statements[0].Shard })
 }
