@@ -107,7 +107,7 @@ func (s Shard) ReadBase(base Base, unpack func(*tar.Reader) error) error {
 		return fmt.Errorf("a base backup is missing or out of reach: %w", err)
 	}
 	defer file.Close()
-	stream, err := zstd.NewReader(file)
+	stream, err := zstd.NewReader(file, zstd.WithDecoderLowmem(false)) // or else it moves its whole window for every block or two
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	walDir     = "wal"
 	lengthSize = 4
+	// decoderSlack is room beyond the end of its output, without which the decoder copies all of that.
+	decoderSlack = 4 << 10
 )
 
 // These are made when first used, and their options are valid.
@@ -26,7 +28,7 @@ var (
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4*wal.SegmentSize))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxMemory(4*wal.SegmentSize))
 		return d
 	})
 	quick = []zstd.EOption{zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)}
@@ -39,7 +41,9 @@ func encodePiece(data []byte) []byte {
 }
 
 // decodePieces returns what a file holds before its first piece that is cut short or damaged.
-func decodePieces(file []byte) (data []byte) {
+func decodePieces(file []byte) []byte { return appendPieces(nil, file) }
+
+func appendPieces(data, file []byte) []byte {
 	for len(file) > lengthSize && len(data) < wal.SegmentSize {
 		end := lengthSize + int(binary.BigEndian.Uint32(file))
 		if end == lengthSize || end > len(file) {
@@ -134,7 +138,7 @@ func (l Log) Read(name string, size int) ([]byte, error) {
 			problem = err
 			continue
 		}
-		data := decodePieces(file)
+		data := appendPieces(make([]byte, 0, size+decoderSlack), file)
 		if len(data) >= size {
 			return data[:size], nil
 		}

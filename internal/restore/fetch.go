@@ -6,17 +6,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// segmentsAtOnce hides an object store's latency. Each takes up to 32 MiB of memory.
-const segmentsAtOnce = 4
+const (
+	// segmentsAtOnce hides an object store's latency. Each takes up to 32 MiB of memory.
+	segmentsAtOnce = 4
+	// threads is enough for those, and for the stages in which a base backup is decompressed and written.
+	threads = 8
+)
 
 // fetch replaces the member's data with its shard's base backup, and the WAL from there to the point.
 func (m *Member) fetch(patience time.Duration) error {
@@ -33,6 +39,9 @@ func (m *Member) fetch(patience time.Duration) error {
 		return err
 	}
 	m.fetched.Store(0)
+	m.replayed.Store(0)
+	// A node has one thread until it serves.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threads, cores.MaxThreads)))
 	fetches, ctx := errgroup.WithContext(m.ctx)
 	part, place := m.plan.Archive.Shard(m.shard).Patient(ctx, patience), m.plan.Place
 	term, err := part.Term(place.Timeline)

@@ -25,8 +25,9 @@ type Member struct {
 	shard  int
 	server *postgres.Server
 	// save makes a mark durable.
-	save    func(Mark) error
-	fetched atomic.Uint64
+	save func(Mark) error
+	// fetched and replayed are only for showing progress.
+	fetched, replayed atomic.Uint64
 
 	// working is held by whatever uses the server or changes the mark.
 	working sync.Mutex
@@ -119,7 +120,10 @@ func (m *Member) recover(ctx context.Context, order Order) (Progress, error) {
 	if place := m.plan.Place; order.Measures && recovering && p.Stage == Replaying {
 		ctx, cancel := context.WithTimeout(ctx, lookTime)
 		defer cancel()
-		p.ReplayLeft = uint64(place.LSN - min(max(m.server.Replayed(ctx), place.Base.Start), place.LSN))
+		if replayed := m.server.Replayed(ctx); replayed != 0 {
+			m.replayed.Store(uint64(replayed))
+		}
+		p.ReplayLeft = uint64(place.LSN - min(max(wal.LSN(m.replayed.Load()), place.Base.Start), place.LSN))
 	}
 	return p, failure
 }

@@ -43,8 +43,9 @@ func (s *storage) Files() fs.FS {
 	return files
 }
 
-// Unpack adds a base backup's files to what BeginWAL has made. It tells wrote of each one's size, and stops at its error.
+// Unpack adds a base backup's files to what BeginWAL has made. It tells wrote of each piece's size, and stops at its error.
 func (s *storage) Unpack(files *tar.Reader, wrote func(int64) error) error {
+	buffer := make([]byte, pieceSize)
 	for {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
@@ -58,11 +59,11 @@ func (s *storage) Unpack(files *tar.Reader, wrote func(int64) error) error {
 		case header.Typeflag == tar.TypeDir:
 			err = s.mkdir(name)
 		case header.Typeflag == tar.TypeReg:
-			err = s.create(name, files)
+			err = s.create(name, func(file *os.File) error { return copyPieces(file, files, header.Size, buffer, wrote) })
 		default:
 			err = fmt.Errorf("%q is neither a file nor a directory", header.Name)
 		}
-		if err = cmp.Or(err, wrote(header.Size)); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -72,18 +73,44 @@ func (s *storage) mkdir(name string) error {
 	return cmp.Or(s.root.MkdirAll(name, 0o700), s.give(name))
 }
 
-func (s *storage) create(name string, content io.Reader) error {
+func (s *storage) create(name string, fill func(*os.File) error) error {
 	file, err := s.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Close(), s.give(name))
+	return errors.Join(fill(file), file.Close(), s.give(name))
+}
+
+// pieceSize is how much of a file is unpacked at a time.
+const pieceSize = 1 << 20
+
+func copyPieces(file *os.File, content io.Reader, size int64, buffer []byte, wrote func(int64) error) error {
+	for at := int64(0); at < size; at += pieceSize {
+		piece := buffer[:min(size-at, pieceSize)]
+		if _, err := io.ReadFull(content, piece); err != nil {
+			return err
+		}
+		if err := cmp.Or(writeAhead(file, piece, at), wrote(int64(len(piece)))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeAhead has the disk begin with a large piece at once. Otherwise it would be idle until SyncData.
+func writeAhead(file *os.File, piece []byte, at int64) error {
+	_, err := file.WriteAt(piece, at)
+	if len(piece) >= pieceSize {
+		_ = unix.SyncFileRange(int(file.Fd()), at, int64(len(piece)), unix.SYNC_FILE_RANGE_WRITE) // SyncData reports any failure
+	}
+	return err
 }
 
 // AddWAL gives a stopped server the start of a segment. The rest is empty, which ends recovery.
 func (s *storage) AddWAL(name string, start []byte) error {
-	return s.create(walDir+"/"+name, io.MultiReader(bytes.NewReader(start), bytes.NewReader(make([]byte, wal.SegmentSize-len(start)))))
+	return s.create(walDir+"/"+name, func(file *os.File) error {
+		return cmp.Or(writeAhead(file, start, 0), writeAhead(file, make([]byte, wal.SegmentSize-len(start)), int64(len(start))))
+	})
 }
 
 // BeginWAL readies a server that has no data for AddWAL, and gives it a history.
