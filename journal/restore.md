@@ -34,6 +34,7 @@ Until the release nothing exists that the archive could not give again, and outc
 
 - A first member that is killed after its promotion is promoted again, onto a further timeline. So the term is written last, from what it reports.
 - The mark says "promoted" before the promotion. A directory with that mark is discarded at the release, since it could win the election.
+- A replaced first member that comes back has other WAL under the same timeline, and could pass for being on its replacement's history. The first version compared only timelines. Each renewal now has a nonce, which the record names.
 - Shard 0's record is written first, both at the beginning and at the release, and attempts only rise. So of two commands one fails, before it has released anything.
 - The record has the moment as it was asked for, so a second run with `latest` keeps its point.
 - A fetch that is cut short begins again. The base backup is one compressed stream with one checksum.

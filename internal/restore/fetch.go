@@ -32,7 +32,7 @@ func (m *Member) fetch(patience time.Duration) error {
 	if m.currentMark().ID == "" && m.server.HasData() {
 		return fmt.Errorf("%s holds data that no restore has put there: start this node on an empty directory", m.server.DataDir())
 	}
-	if err := m.reach(Fetching, 0); err != nil {
+	if err := m.reach(Fetching); err != nil {
 		return err
 	}
 	if err := m.server.Discard(); err != nil {
@@ -62,7 +62,7 @@ func (m *Member) fetch(patience time.Duration) error {
 	if err := m.server.SyncData(); err != nil {
 		return err
 	}
-	return m.reach(Replaying, 0)
+	return m.reach(Replaying)
 }
 
 // counter returns what takes the size of each piece of a base backup, and ends its unpacking with ctx.

@@ -80,8 +80,9 @@ func (m *Member) stage() Stage {
 	return Fetching
 }
 
-func (m *Member) reach(stage Stage, timeline uint64) error {
-	mark := Mark{ID: m.plan.ID, Stage: stage, Timeline: timeline}
+func (m *Member) reach(stage Stage) error { return m.setMark(Mark{ID: m.plan.ID, Stage: stage}) }
+
+func (m *Member) setMark(mark Mark) error {
 	if err := m.save(mark); err != nil {
 		return err
 	}
@@ -162,11 +163,11 @@ func (m *Member) replay() error {
 	place := m.plan.Place
 	switch {
 	case err == nil && at.Timeline == place.Timeline && at.LSN == place.LSN:
-		return m.reach(Replayed, 0)
+		return m.reach(Replayed)
 	case err == nil:
 		err = fmt.Errorf("replay ended at %s, in WAL segment %s, and not at %s of timeline %d", at, wal.SegmentName(at.Timeline, at.LSN), place.LSN, place.Timeline)
 	case !postgres.NeedsCopy(err):
 		return err
 	}
-	return errors.Join(err, m.reach(Fetching, 0))
+	return errors.Join(err, m.reach(Fetching))
 }

@@ -37,14 +37,14 @@ const (
 type Mark struct {
 	ID    string `json:"id"`
 	Stage Stage  `json:"stage"`
-	// Timeline is set once it is Renewed.
-	Timeline uint64 `json:"timeline,omitempty"`
+	// Renewal is set once it is Renewed.
+	Renewal topology.Renewal `json:"renewal,omitzero"`
 }
 
 // Keeps reports whether a directory may take its data into a shard whose restore is over.
-// One that was promoted and not renewed could win the election.
+// Any other that was promoted could win the election, or pass for being on the winner's history.
 func (m Mark) Keeps(r topology.Restore) bool {
-	return m.ID == r.ID && (m.Stage == Replayed || m.Stage == Renewed && m.Timeline == r.Timeline)
+	return m.ID == r.ID && (m.Stage == Replayed || m.Stage == Renewed && m.Renewal == r.Renewal)
 }
 
 // Order has a member recover, unless it has or does.
@@ -87,7 +87,7 @@ var (
 	ListPrepared = Step[struct{}, []Prepared]{"restore.prepared", (*Member).listPrepared}
 	Judge        = Step[[]Prepared, []Prepared]{"restore.judge", (*Member).judge}
 	Finish       = Step[[]Prepared, struct{}]{"restore.finish", (*Member).finish}
-	Renew        = Step[struct{}, uint64]{"restore.renew", (*Member).renew}
+	Renew        = Step[struct{}, topology.Renewal]{"restore.renew", (*Member).renew}
 )
 
 // Failure is a member's own account of why a step failed. After any other error it has not answered, or is not ready.

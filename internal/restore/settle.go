@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/outcome"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
@@ -61,7 +63,7 @@ func (m *Member) onPromoted(step func(*primary) error) (err error) {
 }
 
 func (m *Member) promote() error {
-	if err := m.reach(Promoted, 0); err != nil {
+	if err := m.reach(Promoted); err != nil {
 		return err
 	}
 	at, err := m.server.ReplayAll(m.ctx)
@@ -69,7 +71,7 @@ func (m *Member) promote() error {
 		return err
 	}
 	if at.Timeline < m.plan.Place.Timeline || at.LSN < m.plan.Place.LSN {
-		return errors.Join(fmt.Errorf("its WAL now ends at %s, before the point", at), m.reach(Fetching, 0))
+		return errors.Join(fmt.Errorf("its WAL now ends at %s, before the point", at), m.reach(Fetching))
 	}
 	p := &primary{timeline: at.Timeline + 1}
 	m.promoted = p
@@ -154,8 +156,8 @@ func (m *Member) finish(ctx context.Context, list []Prepared) (none struct{}, er
 	})
 }
 
-// renew makes the shard the new cluster's, stops it, and returns its timeline.
-func (m *Member) renew(ctx context.Context, _ struct{}) (uint64, error) {
+// renew makes the shard the new cluster's, and stops it.
+func (m *Member) renew(ctx context.Context, _ struct{}) (topology.Renewal, error) {
 	err := m.untilRenewed(ctx, func(p *primary) error {
 		// Its directory may have been replaced since it was asked.
 		if names, err := p.preparedNames(m.ctx); err != nil {
@@ -168,13 +170,13 @@ func (m *Member) renew(ctx context.Context, _ struct{}) (uint64, error) {
 		}
 		crashpoint.Reach("restore-renewed")
 		m.demote(stopTime)
-		return m.reach(Renewed, p.timeline)
+		return m.setMark(Mark{ID: m.plan.ID, Stage: Renewed, Renewal: topology.Renewal{Timeline: p.timeline, Nonce: rand.Text()}})
 	})
-	timeline := m.currentMark().Timeline
-	if err == nil && timeline == 0 { // another command has had it promoted again
+	mark := m.currentMark()
+	if err == nil && mark.Stage != Renewed { // another command has had it promoted again
 		err = errNotReady
 	}
-	return timeline, err
+	return mark.Renewal, err
 }
 
 // adopt has every id of the old cluster expire, and sets the passwords that follow from the secret.

@@ -73,7 +73,7 @@ func (n *node) enrol(ctx context.Context, server *postgres.Server, home *home, s
 			last := &shard.Members[at]
 			// Otherwise a replaced node that is restarted would push its replacement out again.
 			if last.Addr != n.Addr && home.Incarnation != 0 && home.Incarnation < last.Incarnation {
-				return fmt.Errorf("%s has moved to %s: to move it here, start it on an empty directory", n.Name, last.Addr)
+				return movedError(*last)
 			}
 			self.Incarnation = last.Incarnation + 1
 			*last = self
@@ -118,6 +118,10 @@ func (n *node) enrol(ctx context.Context, server *postgres.Server, home *home, s
 	record.Roster[id.Index] = max(record.Roster[id.Index], id.Incarnation)
 	record.Led = led
 	return id, record, nil
+}
+
+func movedError(m topology.Member) error {
+	return fmt.Errorf("%s has moved to %s: to move it here, start it on an empty directory", m.Name, m.Addr)
 }
 
 // takeTerm moves the shard from the given term to the next, unless another member does.

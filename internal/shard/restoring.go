@@ -28,6 +28,10 @@ func (n *node) awaitRestore(ctx context.Context, server *postgres.Server, home *
 		if err != nil {
 			return err
 		}
+		// It was replaced during the restore, and would push its replacement out.
+		if last, _ := record.Member(n.Name); home.Restore.ID != "" && last.Incarnation != 0 && last.Addr != n.Addr {
+			return movedError(last)
+		}
 		expects := home.Restore.ID != "" || n.AwaitRestore && n.Shard < n.topology.Current().Founded && !server.HasData()
 		if !record.Restore.Pending() && (record.Term != 0 || !expects) {
 			return endRestore(server, home, record.Restore)

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -213,6 +214,24 @@ func TestNoShardGoesOnWithoutTheMemberThatFinishedItsRestore(t *testing.T) {
 	testcluster.Eventually(t, "a member's crash", over)
 	s.loseDisk(t, "shard-0-a")
 	s.wantRefusal(t, c.archive, "latest", "restore again onto empty nodes")
+}
+
+// Its WAL has the same timeline as its replacement's, and perhaps the same length.
+func TestAFirstMemberThatWasReplacedKeepsNoData(t *testing.T) {
+	c := start(t, 2, 1)
+	c.awaitPoint(t)
+	s := startSite(t, testcluster.Options{Shards: 2, CrashPoints: true})
+	s.wantKilledAt(t, "restore-released", c.archive, "latest")
+	const name = "shard-1-a"
+	dir := s.NodeDir(name)
+	testcluster.Check(t, errors.Join(s.Kill(name), os.Rename(dir, dir+".replaced")))
+	s.wantRestored(t, c.archive, "latest")
+
+	testcluster.Check(t, errors.Join(s.Kill(name), os.RemoveAll(dir), os.Rename(dir+".replaced", dir), s.Start(name)))
+	testcluster.Eventually(t, "the shard to miss its data", func() bool {
+		waiting := s.Status(t.Context()).Waiting
+		return len(waiting) == 1 && strings.Contains(waiting[0].Reason, "no member has the shard's data")
+	})
 }
 
 func TestARestoreOnOneMachineGoesOnAfterAKill(t *testing.T) {

@@ -20,15 +20,22 @@ type Restore struct {
 	Postgres int           `json:"postgres"`
 	// Clock is for how long the new cluster counts as having run.
 	Clock time.Duration `json:"clock"`
-	// Timeline is zero until all shards are settled. Then it is the one on which this shard's first member is.
-	Timeline uint64 `json:"timeline,omitempty"`
+	// Renewal is zero until all shards are settled. Then it is that of this shard's first member.
+	Renewal Renewal `json:"renewal,omitzero"`
+}
+
+// Renewal names the WAL by which a first member has finished a restore.
+type Renewal struct {
+	Timeline uint64 `json:"timeline"`
+	// Nonce is random, since a member that has been replaced may have written other WAL on the same timeline.
+	Nonce string `json:"nonce"`
 }
 
 // Pending reports whether the shard must not serve yet.
-func (r Restore) Pending() bool { return r.ID != "" && r.Timeline == 0 }
+func (r Restore) Pending() bool { return r.ID != "" && !r.Done() }
 
 // Done reports whether the shard has been restored, and may have served since.
-func (r Restore) Done() bool { return r.Timeline != 0 }
+func (r Restore) Done() bool { return r.Renewal.Timeline != 0 }
 
 // Unused reports whether no member has ever taken part in an election, so that a restore can lose nothing.
 func (s Shard) Unused() bool {

@@ -227,13 +227,13 @@ func (j *job) advanceClock(ctx context.Context) error {
 }
 
 // release lets the shards hold elections. Served keeps one from starting with any data but its first member's.
-func (j *job) release(ctx context.Context, timelines []uint64) error {
+func (j *job) release(ctx context.Context, renewals []topology.Renewal) error {
 	return j.changeAll(ctx, func(i int, record *topology.Shard) error {
 		if record.Restore.ID != j.plan.ID {
 			return errOvertaken
 		}
 		if record.Restore.Pending() {
-			record.Restore.Timeline, record.Term, record.Served = timelines[i], timelines[i], timelines[i]
+			record.Restore.Renewal, record.Term, record.Served = renewals[i], renewals[i].Timeline, renewals[i].Timeline
 		}
 		return nil
 	}, func() { crashpoint.Reach("restore-released") })

@@ -41,9 +41,9 @@ func (j *job) restoreShards(ctx context.Context) error {
 		if !slices.ContainsFunc(layout.Shards, func(record topology.Shard) bool { return record.Restore.Pending() }) {
 			return nil
 		}
-		timelines, err := j.settle(ctx, layout)
+		renewals, err := j.settle(ctx, layout)
 		if err == nil {
-			return j.release(ctx, timelines)
+			return j.release(ctx, renewals)
 		}
 		if errors.As(err, new(steps.Failure)) {
 			if failures++; failures == maxFailures {
@@ -97,10 +97,10 @@ func (j *job) recovered(ctx context.Context) (lacking string, err error) {
 	return lacking, nil
 }
 
-// settle finishes the prepared transactions of the shards that are pending, renews those, and returns their timelines.
-func (j *job) settle(ctx context.Context, layout *topology.Map) ([]uint64, error) {
+// settle finishes the prepared transactions of the shards that are pending, and renews those.
+func (j *job) settle(ctx context.Context, layout *topology.Map) ([]topology.Renewal, error) {
 	j.progress.say("All members have reached the point. Finishing the transactions that were prepared.")
-	prepared, timelines := make([][]steps.Prepared, layout.Founded), make([]uint64, layout.Founded)
+	prepared, renewals := make([][]steps.Prepared, layout.Founded), make([]topology.Renewal, layout.Founded)
 	onPending := func(f func(context.Context, int) error) error {
 		return onAll(ctx, layout.Founded, func(ctx context.Context, i int) error {
 			if !layout.Shards[i].Restore.Pending() {
@@ -127,8 +127,8 @@ func (j *job) settle(ctx context.Context, layout *topology.Map) ([]uint64, error
 	committed := slices.DeleteFunc(slices.Clone(all), func(t steps.Prepared) bool { return !t.Committed })
 	j.progress.say("Committed: %d. Rolled back: %d. Writing the shards to disk.", len(committed), len(all)-len(committed))
 	crashpoint.Reach("restore-settled")
-	return timelines, onPending(func(ctx context.Context, i int) (err error) {
-		timelines[i], err = onFirst(ctx, j, i, steps.Renew, struct{}{})
+	return renewals, onPending(func(ctx context.Context, i int) (err error) {
+		renewals[i], err = onFirst(ctx, j, i, steps.Renew, struct{}{})
 		return err
 	})
 }
