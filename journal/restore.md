@@ -41,6 +41,32 @@ Until the release nothing exists that the archive could not give again, and outc
 
 `restore/machines.py` archived the ticket sale across a split, and restored it onto three network namespaces, with a kill at each of nine stages. The point had prepared transactions with both fates. All seven invariants held, and the witness's commits were exactly a prefix between those acknowledged and those begun before the point. The machine was overloaded, so that was only 4,777 orders and 252 witnesses.
 
+## Time
+
+`restore/measure.sh` gives the seconds until a commit on all shards, with the old and the new program in turn. All nodes shared three cores and one disk, at a load average of 50 to 85 on the machine.
+
+| Archive | First member, then copies | All members |
+| --- | --- | --- |
+| 2 shards, 50 MB each | 10.0, 13.5, 11.2 | 8.0, 7.6, 9.7 |
+| 1.2 GB, and 180 MB of WAL | 20.0, 18.5, 20.2 | 16.2, 15.4, 14.6 |
+| 2.4 GB of WAL alone | 34.2, 28.5, 27.6 | **50.4, 38.6, 39.5** |
+
+The guess was that recovering all members is never slower. With much WAL on one small machine it is: three replays, and three copies of the WAL on one disk, cost more than two copies of the data. With a machine for each member they do not add up, so the second route was not kept. That was not measured.
+
+A small restore is mostly starts: the proof of PostgreSQL's programs, which now runs beside the fetch, the election, and the catalog's install.
+
+In a large one the worst gap was the fetch. Its profile showed exactly one busy processor, two thirds of it decompressing: a node has one thread until it serves. The disk was also idle until the last sync. The fetch now has up to eight threads, writes pieces of 1 MiB that the disk begins with at once, and spares the decoder its copying. These were measured only together, once, with one member on three cores:
+
+| Fetch of | Before | After | Replay |
+| --- | --- | --- | --- |
+| 1.2 GB and 180 MB of WAL | 4.5 s | 3.3 s | 0.9 s |
+| 2.4 GB of WAL | 10.3 s | 3.5 s | 13.5 s |
+
+What is left:
+
+- Replay is one PostgreSQL process, at 180 MB/s here. Beginning it during the fetch would save a fifth, and the room for all the WAL. `Fence` cannot be called on a log that will go on, since it ends a torn record.
+- A base backup is one Zstandard frame, fetched over one connection. Decoding it in parallel needs a new format.
+
 ## For a standby site
 
 `--follow` is not built. It would move `Place` forward in the records, and have a member add WAL and replay again. The release is then `promote`. Missing are fetching in pieces, the mark across a split, and pruning.
