@@ -39,7 +39,7 @@ Until the release nothing exists that the archive could not give again, and outc
 - The record has the moment as it was asked for, so a second run with `latest` keeps its point.
 - A fetch that is cut short begins again. The base backup is one compressed stream with one checksum.
 
-`restore/machines.py` archived the ticket sale across a split, and restored it onto three network namespaces, with a kill at each of nine stages. The point had prepared transactions with both fates. All seven invariants held, and the witness's commits were exactly a prefix between those acknowledged and those begun before the point. The machine was overloaded, so that was only 4,777 orders and 252 witnesses.
+`restore/machines.py` archived the ticket sale across a split, and restored it onto three network namespaces, with a kill at each of nine stages. The point had prepared transactions with both fates. All seven invariants held, and the witness's commits were exactly a prefix between those acknowledged and those begun before the point. The machine was overloaded, so its two runs had only about 4,500 orders each, and 252 and 2,216 witnesses.
 
 ## Time
 
