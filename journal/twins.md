@@ -83,6 +83,8 @@ The first version, with `pgbench` on four unreplicated shards, at a load of abou
 
 The pause grew with the size. Those runs dropped the old files in the switch, and `COMMIT PREPARED` removes files before it lets go of its locks. They now go in a transaction of their own. The next run had two shorter pauses and two longer ones, so on this machine that gain is not shown. We have not found where those two fell.
 
+The present version's figures are in [the manual](../docs/placement.md). With other work crowding the same three cores, 2 million rows were distributed in 155 s, and the slowest transaction took 1.5 s. Two such runs at once, of 20,000 rows, had 1.6 to 2.3 s. What the gateway's hashing and the dropped index gain by themselves is not measured.
+
 ## Checks
 
 `test/twins` holds a move at each of eight steps, by a gate that it writes into shard 0's functions. Under checked transfers it then races that step with drawn DDL, a split, a restore point, an import and the death of either primary, and runs `amcheck` on every shard. Failovers, restore points and a following import must not even cause a refusal. `sluice verify` has `move-table` and `overlap-move`.
