@@ -14,6 +14,8 @@ Before 16, `pg_rewind` takes the last checkpoint's timeline for a server's. A me
 | A checkpoint in single-user mode before the rewind | It writes all buffers, and may remove the WAL that the rewind needs. |
 | **Write the recovery position's timeline into the checkpoint's copy in the control file** | Chosen. It is the value that 16 computes, and `pg_rewind` replaces that file. The data counts as empty by then, so a crash in between costs what it did before. |
 
+The first checkpoint is still hurried on 15, which no rewind needs any more. [A patch](variants/first-checkpoint-keeps-its-pace.patch) for e89e25d5 removes that. It compiles, and no test has run with it. Tests may lean on that checkpoint, so it wants a whole run of the gate.
+
 The logs of the other six failures are gone. One cause is known from the source and is left: a member that finishes a checkpoint after the fork removes WAL back to that one, and `pg_rewind` needs it from the last common checkpoint. A quarter of `--max-wal-mb` is kept. Keeping a whole cycle would double the WAL on every disk, for a window of a second or two in each cycle.
 
 ## What the primary reads

@@ -1,7 +1,5 @@
 package cores
 
-import "runtime"
-
 // braced is how many threads Brace gives at least. A gateway that fitted one has twice the sessions to serve, and their logins.
 const braced = 4
 
@@ -16,7 +14,7 @@ func Brace() {
 		return
 	}
 	threads.now, threads.calm = min(braced, threads.most), 0
-	runtime.GOMAXPROCS(threads.now)
+	setThreads(threads.now)
 	if seated != nil {
 		sitDown()
 	}

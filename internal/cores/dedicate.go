@@ -35,6 +35,30 @@ func Dedicate() (done func()) {
 	}
 }
 
+// OpenTo returns those of All on which any of some processes may run. It is All if none of them is left.
+func OpenTo(pids []int) (open Set) {
+	for _, pid := range pids {
+		var own Set
+		_ = unix.SchedGetaffinity(pid, &own)
+		for i := range open {
+			open[i] |= own[i] & All[i]
+		}
+	}
+	if open.Count() == 0 {
+		return *All
+	}
+	return open
+}
+
+// Share keeps a dedicated thread to one of so many shares of some processors, which overlap only if those are too few.
+func Share(of *Set, index, shares int) {
+	ids, own := members(of), new(Set)
+	for i := index % len(ids); i < len(ids); i += shares {
+		own.Set(ids[i])
+	}
+	_ = unix.SchedSetaffinity(0, own)
+}
+
 // setThreads takes the number of those that are not dedicated. It and dedicatedTime need mu.
 func setThreads(count int) { runtime.GOMAXPROCS(count + len(dedicated)) }
 

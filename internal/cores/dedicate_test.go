@@ -2,11 +2,26 @@ package cores
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+func TestSharesCoverTheirProcessorsOnce(t *testing.T) {
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	for shares := 1; shares <= min(All.Count(), 4); shares++ {
+		var covered []int
+		for i := range shares {
+			Share(All, i, shares)
+			covered = append(covered, members(new(OpenTo([]int{unix.Gettid()})))...)
+		}
+		if slices.Sort(covered); !slices.Equal(covered, members(All)) {
+			t.Errorf("%d shares cover %v", shares, covered)
+		}
+	}
+}
 
 func TestADedicatedThreadComesOnTopAndKeepsToNoNest(t *testing.T) {
 	allowed := func() (set Set) {

@@ -299,7 +299,7 @@ func (n *node) prepareForRejoins(ctx context.Context, term uint64) {
 			slog.Warn("cannot keep WAL for a member", "member", n.peer(i).Name, "error", err)
 		}
 	}
-	// Before 16, pg_rewind takes a member's timeline from its last checkpoint, and so fails on one that has had none since the promotion.
+	// Before 16, pg_rewind takes a member's timeline from its last checkpoint. A rewind now mends that itself; see journal/rejoining.md.
 	if n.size > 1 && n.postgres.Install.Version < 16 {
 		_ = n.postgres.CheckpointWhenCalm(ctx)
 	}

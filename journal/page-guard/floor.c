@@ -1,5 +1,6 @@
 // floor READERS RECEIVERS MODE WORK_NS: the least that a stopped read costs.
 // MODE has letters: s for SYNC_WAKE_UP, y to yield after each reply, j to find and read the page, p to poll first, w to spin,
+// D to keep each receiver to its own share of the processors,
 // k to yield a few times before a sleep, and with that P to stay on one processor meanwhile. It writes a file "data" of 256 MB.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -33,6 +34,14 @@ static double now(void) {
 static void *receive(void *unused) {
 	static __thread char page[PAGE];
 	int dirs[64] = {0}, pinned = 0; static int taking; cpu_set_t all; sched_getaffinity(0, sizeof all, &all);
+	if (strchr(mode, 'D')) {
+		static int started;
+		int own = __sync_fetch_and_add(&started, 1), n = 0;
+		cpu_set_t share = all;
+		for (int cpu = 0; cpu < CPU_SETSIZE; cpu++)
+			if (CPU_ISSET(cpu, &all) && n++ % receivers != own) CPU_CLR(cpu, &share);
+		sched_setaffinity(0, sizeof share, &share);
+	}
 	for (;;) {
 		struct seccomp_notif call = {0};
 		struct pollfd p = {listener, POLLIN};

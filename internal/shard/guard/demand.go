@@ -3,6 +3,8 @@ package guard
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 const (
@@ -15,31 +17,58 @@ const (
 	calmWindows = 10
 )
 
-// demand says how many threads the calls need. Only note is safe for concurrent use.
-type demand struct {
-	// calls are counted by a hash of their caller.
-	calls         [64]atomic.Int32
-	threads, calm int
+// staff is how many threads receive, and the processors that they share out. One that is in use never changes.
+type staff struct {
+	threads    int
+	processors cores.Set
 }
 
-func (d *demand) begin() { d.threads, d.calm = 1, 0 }
+// demand says what staff the calls need. Only note is safe for concurrent use.
+type demand struct {
+	// callers are kept by a hash of their ids.
+	callers [64]struct{ pid, calls atomic.Uint32 }
+	staff   staff
+	calm    int
+}
 
-func (d *demand) note(pid uint32) { d.calls[pid%uint32(len(d.calls))].Add(1) }
+func (d *demand) begin() staff {
+	d.staff, d.calm = staff{1, *cores.All}, 0
+	return d.staff
+}
 
-// fit ends a window. A process makes one call at a time, so it never needs two threads.
-func (d *demand) fit(took time.Duration, processors int) (threads int) {
+func (d *demand) note(pid uint32) {
+	caller := &d.callers[pid%uint32(len(d.callers))]
+	if caller.calls.Add(1) == 1 {
+		caller.pid.Store(pid)
+	}
+}
+
+// fit ends a window. A process makes one call at a time, so it never needs two threads. It takes cores.OpenTo.
+func (d *demand) fit(took time.Duration, openTo func(pids []int) cores.Set) staff {
+	var calls [len(d.callers)]int
 	all, most := 0, 1
-	for i := range d.calls {
-		calls := int(d.calls[i].Swap(0))
-		all, most = all+calls, max(most, calls)
+	for i := range calls {
+		calls[i] = int(d.callers[i].calls.Swap(0))
+		all, most = all+calls[i], max(most, calls[i])
 	}
 	callers, rate := (all+most/2)/most, int(time.Duration(all)*window/took)
-	needed := min(callers, 1+rate/threadCalls, processors, maxThreads)
+	needed := staff{min(callers, 1+rate/threadCalls, maxThreads), *cores.All}
 	if rate < calmCalls {
-		needed = 0
+		needed.threads = 0
+	} else if needed.threads > 1 {
+		var busy []int
+		for i := range calls {
+			if calls[i] > most/4 {
+				busy = append(busy, int(d.callers[i].pid.Load()))
+			}
+		}
+		needed.processors = openTo(busy)
+		needed.threads = min(needed.threads, needed.processors.Count())
 	}
-	if d.calm++; needed >= d.threads || d.calm >= calmWindows {
-		d.threads, d.calm = needed, 0
+	if d.calm++; needed.threads >= d.staff.threads || d.calm >= calmWindows {
+		if d.staff, d.calm = needed, 0; needed.threads == 1 {
+			d.staff.processors = *cores.All
+		}
 	}
-	return d.threads
+	return d.staff
 }

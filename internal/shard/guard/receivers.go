@@ -20,8 +20,9 @@ type receivers struct {
 	quick    func(*call) (reply, error)
 	handOver func(*call)
 	demand   demand
-	// Of the threads, count are at work, and those from wanted on are to end.
-	count, wanted atomic.Int32
+	// count threads are at work. Those beyond the wanted staff are to end.
+	count  atomic.Int32
+	wanted atomic.Pointer[staff]
 }
 
 // run returns once the listener fails or is stopped.
@@ -69,51 +70,57 @@ func (r *receivers) answer(c *call, isLast bool) (isGone bool) {
 // lead is the first thread, which starts and ends the others. It leaves any failure for poll to meet.
 func (r *receivers) lead() {
 	var others sync.WaitGroup
+	var works [maxThreads]atomic.Bool
 	defer others.Wait()
-	defer r.wanted.Store(0)
-	t := r.newThread()
+	defer r.wanted.Store(new(staff))
+	t := r.newThread(0)
 	defer t.end()
 	r.count.Store(1)
-	r.wanted.Store(1)
-	r.demand.begin()
-	for began := time.Now(); r.wanted.Load() > 0 && t.step(); {
-		if took := time.Since(began); took >= window {
-			r.wanted.Store(int32(r.demand.fit(took, cores.All.Count())))
-			for r.count.Load() < r.wanted.Load() {
-				r.count.Add(1)
-				others.Go(r.help)
-			}
-			began = time.Now()
+	r.wanted.Store(new(r.demand.begin()))
+	for began := time.Now(); t.step(); {
+		took := time.Since(began)
+		if took < window {
+			continue
 		}
+		wanted := r.demand.fit(took, cores.OpenTo)
+		if wanted != *r.wanted.Load() {
+			r.wanted.Store(new(wanted))
+		}
+		for i := 1; i < wanted.threads; i++ {
+			if !works[i].Swap(true) {
+				r.count.Add(1)
+				others.Go(func() {
+					r.help(i)
+					works[i].Store(false)
+				})
+			}
+		}
+		began = time.Now()
 	}
 }
 
-// help is a further thread.
-func (r *receivers) help() {
-	t := r.newThread()
+// help is a further thread, which has been counted.
+func (r *receivers) help(index int) {
+	t := r.newThread(index)
 	defer t.end()
-	for {
-		count := r.count.Load()
-		if count > max(r.wanted.Load(), 1) && r.count.CompareAndSwap(count, count-1) {
-			return
-		}
-		if !t.step() {
-			r.count.Add(-1)
-			return
-		}
+	defer r.count.Add(-1)
+	for t.step() {
 	}
 }
 
 // thread is one receiver that waits in the kernel.
 type thread struct {
 	*receivers
-	call call
-	cold coldCalls
-	done func()
+	// index is its place in the staff that it last saw.
+	index int
+	staff *staff
+	call  call
+	cold  coldCalls
+	done  func()
 }
 
-func (r *receivers) newThread() *thread {
-	t := &thread{receivers: r, done: cores.Dedicate()}
+func (r *receivers) newThread(index int) *thread {
+	t := &thread{receivers: r, index: index, done: cores.Dedicate()}
 	setTimerSlack(leastRetry / 4)
 	return t
 }
@@ -131,8 +138,15 @@ func (t *thread) end() {
 	t.done()
 }
 
-// step takes one call, if that comes soon. It reports whether the listener works.
+// step takes one call, if that comes soon. It reports whether the thread is wanted, and the listener works.
 func (t *thread) step() bool {
+	switch wanted := t.wanted.Load(); {
+	case wanted.threads <= t.index:
+		return false
+	case wanted != t.staff: // or else all would gather on one processor, and draw their callers there
+		t.staff = wanted
+		cores.Share(&wanted.processors, t.index, wanted.threads)
+	}
 	c, isAlone := &t.call, t.count.Load() == 1
 	taken, err := t.listener.await(c, t.cold.patience(time.Now(), window), isAlone)
 	if taken {

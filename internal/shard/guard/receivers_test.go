@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/sluicedb/sluice/internal/cores"
 )
 
 func TestThreadsFollowTheCalls(t *testing.T) {
@@ -28,10 +30,10 @@ func TestThreadsFollowTheCalls(t *testing.T) {
 			for i := range step.callers * step.each {
 				d.note(uint32(i % step.callers))
 			}
-			d.fit(window, 6)
+			d.fit(window, func([]int) cores.Set { return cores.Set{1<<6 - 1} })
 		}
-		if d.threads != step.wantThreads {
-			t.Errorf("%s: %d threads, want %d", step.name, d.threads, step.wantThreads)
+		if d.staff.threads != step.wantThreads {
+			t.Errorf("%s: %d threads, want %d", step.name, d.staff.threads, step.wantThreads)
 		}
 	}
 }
@@ -62,15 +64,15 @@ func startCrew(t *testing.T, threads, readers int, quick func(*call) (reply, err
 	<-started
 	c.listener.takeTurns(true)
 	c.count.Store(int32(threads) + 1) // which counts a first one
-	c.wanted.Store(int32(threads) + 1)
-	for range threads {
-		go func() { c.help(); c.ended <- struct{}{} }()
+	c.wanted.Store(&staff{threads, *cores.All})
+	for i := range threads {
+		go func() { c.help(i); c.ended <- struct{}{} }()
 	}
 	return c
 }
 
 func (c *crew) end() {
-	c.wanted.Store(0)
+	c.wanted.Store(new(staff))
 	for range cap(c.ended) {
 		select {
 		case <-c.ended:
