@@ -106,9 +106,13 @@ func TestFilesThatPostgresRemovesAreNotMissed(t *testing.T) {
 	direct.Run("DROP TABLE pair")
 	s.usePages(29)
 	direct.Run("UPDATE pg_database SET datallowconn = true")
+	var databases []testcluster.Session
+	for name := range strings.FieldsSeq(direct.Run("SELECT string_agg(datname, ' ') FROM pg_database")) {
+		databases = append(databases, testcluster.Dial(t, s.cluster.SocketDSN(s.victim)+" dbname="+name))
+	}
 	testcluster.Eventually(t, "the logs' first files to go", func() bool {
-		for _, database := range strings.Fields(direct.Run("SELECT string_agg(datname, ' ') FROM pg_database")) {
-			testcluster.Dial(t, s.cluster.SocketDSN(s.victim)+" dbname="+database).Run("VACUUM FREEZE")
+		for _, database := range databases {
+			database.Run("VACUUM FREEZE")
 		}
 		direct.Run("CHECKPOINT")
 		return !slices.ContainsFunc([]string{"pg_xact", "pg_subtrans", "pg_multixact/offsets", "pg_multixact/members"}, func(log string) bool {
