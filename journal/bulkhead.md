@@ -49,6 +49,16 @@ Three shards and one gateway had four cores of a crowded machine. Interactive tr
 | | Waiters make way | 100% | 11 | 183 |
 | | And leave the window early | 100% | 11 | 28 |
 
+The same ran on six cores of a quiet machine, with three members to a shard. The builds took turns, three runs each.
+
+| Fault | Served on 961b8715, % | Served now, % | p99 now, ms | p99 just before, ms |
+| --- | --- | --- | --- | --- |
+| A tenth | 73; 68; 75 | 100 each | 27; 25; 25 | 15; 16; 11 |
+| All members frozen | 30; 29; 32 | 100 each | 24; 45; 30 | 15; 15; 11 |
+| The primary killed | 100 each | 100 each | 23; 33; 31 | 22; 25; 21 |
+
+So the aim of twice the usual p99 was missed in three runs of nine. At the kill, 7 to 11 of the transfers that touch that shard got 40001, against 4 or 5 before. The cause of that difference was not looked for.
+
 ## What is left
 
 - A starts up to 64 backends as the fault begins, and bystanders get the cold ones.

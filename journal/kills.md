@@ -25,6 +25,19 @@ I sampled each process's time every 0.1 s around a kill, on 4 shards with a fift
 
 A checkout has 3.2 of 8 shards on average, so 40% of those that begin during the outage are late: 0.16 to 0.28 s worth for an outage of 0.4 to 0.7 s. Only a shorter outage lowers that. Beyond it, waiters filled the windows of the shards where they had begun, and [no longer do](bulkhead.md#the-window).
 
+## Figures
+
+Eight shards of three on ten quiet cores served 10,000 statements a second for 22 s, at scale 0.015, with both kills. The builds took turns. "After" has the changes above, the [new gate](refusals.md) and the [rule for spare threads](ten-minutes.md#the-decision), which were not timed apart.
+
+| | 961b8715 | After |
+| --- | --- | --- |
+| The gateway's death, s worth | 1.52; 0.93; 1.16 | 0.36; 0.32; 0.41 |
+| The primary's | 0.62; up to 0.81; 0.26 | 0.30; 0.72; 0.18 |
+| Multi-shard p99, ms | 623; never; 516 | 199; 270; 188 |
+| The gateways' µs a statement | 111; 124; 107 | 147; 147; 149 |
+
+The client is now the longest wait at the gateway's death in two runs of three. The primary's shows no clear gain. Together they are worth 0.6 to 1.0 s, so a run of a minute would still miss, and one of ten has room for them.
+
 ## Wrong guess
 
 That each read of the catalog spoils a backend, since it is not marked as traceless. The node's own statements are exempt from that rule.

@@ -130,3 +130,16 @@ At full size, this gate still took 150,000 statements a second for a closed loop
 But 64 windows at rest have 1,024 places, and a gateway had 1,667 sessions. The sign was looked for only once 100 waited, and only in sessions that had waited. By then the crowd had nearly stopped growing. It now counts from the crowd's first growth, and in each session's first transaction too.
 
 A model of that shape refused nothing before, and was 6 s late after 12. It is now shed, and a closed loop that starts just as slowly is not. The real run was not repeated.
+
+## Three times capacity, in turns
+
+Six shards of three and two gateways had eight quiet cores, with 2,500 sessions and runs of 4 s. Goodput is a share of what 400 sessions made on the same cluster. No primary changed.
+
+| Load | 961b8715 | This gate |
+| --- | --- | --- |
+| Over three times, from a cold start; neither refuses | 82; 95; 98% | 104; 85; 103% |
+| From half to three times | 80; 88; 68% | 61; 93; 99% |
+| Its admitted p99, ms | 227; 242; 295 | 680; 279; 328 |
+| Closed loop, refused | 17,947; 18,180; 17,836 | none |
+
+So 90% held in four runs of six. In the run at 61% the gateways took 274 µs a statement against 160, which suggests the [spiral](#refusals-that-feed-themselves) again.
