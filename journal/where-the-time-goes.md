@@ -11,6 +11,7 @@ One machine cannot answer these. There a round trip takes microseconds, links ne
 3. What do the two kills cost, and why?
 4. Which transactions and machines are last, and why?
 5. Admission was changed while these were measured. Does it still collapse?
+6. Only a model has shown that the gates now notice an open loop on many cold shards, and primaries have left weak machines only on one machine. Do both hold for ten minutes?
 
 ## The table
 
