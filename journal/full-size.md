@@ -123,3 +123,28 @@ One machine has one speed, so it cannot answer these.
 **What is next.** With `set_additive` a single-shard transaction waited 12.5 ms for other commits, against 3.0 without, and participants asked homes 1,300 times a second against 130. I did not find out why. A browse of the hottest event waits for all its prepared checkouts, and is then run twice, since later ones have landed meanwhile. On one saturated machine there were 680 reruns a second for 1,135 reads in lanes. Reads that share one imported snapshot would cost far less.
 
 **280 shards** left question 3 open, since three of 18 machines lost a quarter of their time. One of the two client machines started late, by 164 ms at p99. The other's p99 was 129 and 365 ms, which is still 1.8 and 1.9 times that of 64 shards. Waits for ticks and proofs grew fivefold and more, which slow members do not explain.
+
+## Figures on 7085f9a6
+
+Virtual machines with AMD EPYC cores: 15 of 8 cores for the members and one meta node, 12 of 3 for the gateways, and 2 of 2 for the other meta nodes. Clients had five or six machines of their own. The slowest fifth of the machines that we got were given back unused. PostgreSQL 15.18, TLS between nodes, and `--max-backends 256 --shared-buffers 768MB --pg-setting wal_compression=lz4`.
+
+Each figure is from one run of `sluice bench pellbrook`, as in [bench](../docs/bench.md#several-machines), on 7085f9a6 with the changes of 4165f582 and 86274dd8.
+
+Machines differed in speed by up to a factor of two, and in each run one of the members' lost a third or more of its time to other tenants. They talked through tunnels in user space, which with the kernel's threads took a quarter of the cores. A bare round trip took 1.5 ms when idle, and 2 to 7 ms at the median under load.
+
+A refused or abandoned transaction is infinitely late: "never". The [network's share](../docs/bench.md#figures) is a p99 too. [Additive](../docs/hot-rows.md) says whether the sellers' balances were declared so.
+
+| Offered | Additive | Time | Goodput | Refused | Abandoned | Single-shard p50, p99, network's share, ms | Multi-shard, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000/s | yes | 10 min | 96,600 | 1.7% | 0.9% | 35, never, 1,590 | 124, never, 4,000 |
+| 100,000/s | no | 90 s | 98,700 | 0.6% | 0.03% | 22, 1,440, 127 | 85, never, 348 |
+| 150,000/s | yes | 30 s | 127,000 | 13% | 0.01% | 58, never, 193 | 215, never, 582 |
+
+- **The slowest machine is the limit.** A third of the cores were idle in the long run, while the shards on two machines were congested. Primaries are spread by their number, whatever a machine's speed. Six left the slowest machine unprovoked, and ten moves evened the spread again.
+- One of that run's client machines lost over half of its time. It had 99.5% of the abandoned transactions, and set the network's share. For the other five that was 390 to 560 ms for multi-shard transactions. One export missed its pace.
+- Without the declaration, multi-shard transactions waited 64 ms for rows on average. With it they waited 1 ms, and 13 ms in the overloaded run.
+- When 120,000/s met backends that had yet to start, three runs of four fell seconds behind, refused too little, and abandoned 11 to 28%.
+
+A gateway was killed at three minutes, and a primary at six. Neither came back. Goodput in thousands, second by second from just before: 98, 76, 86, 90, 88, 81, 99 for the gateway, and 101, 92, 98, 100 for the primary.
+
+![Goodput and latency in the ten-minute run](../docs/pellbrook-64-shards.svg)

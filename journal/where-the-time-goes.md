@@ -1,6 +1,6 @@
 # Where does the time go at full size?
 
-**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could. [A later build](#after-admission-changed) served 109,900 on calmer machines, and its gates still held most sessions.
+**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could. [A later build](#after-admission-changed) served 109,900 on calmer machines, and its gates still held most sessions. [The latest](#once-the-gates-refuse) served 125,800.
 
 ## The questions
 
@@ -132,6 +132,41 @@ Every check passed, and no outcome stayed unknown. A statement cost 654 µs. **T
 
 - **That nests cause the idle time.** Machines idled 17% while 16 threads were ready. So half of them ran [without nests](variants/open-loop-or-no-nests.patch) at 80,000/s, and then the other half. The medians with and without were 20.4 and 20.0% idle, and 12.9 and 12.5 threads ready. The stolen time decides both.
 - **That better machines could be picked.** The first set lost 19% of its members' time, and served 78,400 of 100,000. I tested 50 machines and kept 34. Minutes later those lost as much, since the hosts' other work moves.
+
+## Once the gates refuse
+
+124336d6 notices an open loop on many cold shards, keeps a weak machine spared, prepares fewer spares and has the quicker page guard. It ran the whole main job once, on a fourth set of machines, 25 s after a run at 100,000/s. **Its hosts stole 6% and not 17, and its backends were warm, so again the gain is not the code's alone.** Every answer and invariant checked out, and no outcome stayed unknown.
+
+| | 961b8715 | 124336d6 |
+| --- | --- | --- |
+| Goodput; its slowest, median and 95th-percentile second | 58,400 | **125,800**; 88,000, 126,000, 142,000 |
+| Time for 90 million statements, and the limit for the cores that the hosts left | 1,540 s and 300 s | **716 s and 276 s: 2.6 times** |
+| Refused, abandoned | 2.6%, 59% | 13%, 0.07% |
+| Single-shard: typical, slowest 1%, ms | never, never | 75, never |
+| Multi-shard | never, never | 252, never |
+| All that were admitted, at the worst client | 39, 6,400 | 82, 960 |
+| Members' and gateways' machines, %: user time | 26, 18 | 36, 24 |
+| … the kernel's, for sending, the disk and switching | 31, 31 | 37, 34 |
+| … stolen; waiting for the disk; idle | 17, 17; 3, 0; 23, 33 | 6, 9; 2, 0; 19, 32 |
+| Mean waits, single-shard and multi-shard, ms: admission | 273, 559 | 14, 21 |
+| … links, and their client | 48, 213 | 34, 141 |
+| … backends, and the queue for them | 48, 105 | 8, 24 |
+| … rows, and other commits | 7, 115 | 4, **159** |
+| … ticks and confirmations | 13, 21 | 15, 19 |
+| … epochs, prepares, commits and durability | 5, 74 | 4, 38 |
+| Members' machines, median, 90th percentile and last: time stolen, % | 14, 30, 43 | 4, 12, 14 |
+| … share of all waits for shards, %; even is 7 | 6, 14, 21 | 7, 9, 10 |
+| Primaries that changed, besides the killed one | 61 | 13 |
+| The killed primary's successor served after | 1.46 s | 0.83 s |
+
+The first of the three changes is done, and the third nearly so: the two machines that lost most time led 2.7 and 2.9 shards on average, and no machine stood out. The last one was last for more work, since it had the longest queues for rows. The 45 s at 100,000/s, from cold, served 98,900.
+
+**What stands in the way now** is the second change, and the hottest sellers.
+
+- The machines are busy. A statement costs 601 µs in Sluice and PostgreSQL, of which primaries' backends have 251 and their nodes 161. The machines' own network path adds 304. The limit allows 457 for both.
+- Each members' machine has 16 threads ready on 8 cores, and still idles 19%. So work comes in bursts, which we did not look into.
+- The pools filled: 16,000 processes on 64 primaries. Whether fewer would do better was not tried.
+- About 59 transactions a second wait until their clients give up, by the waits those for the hottest sellers' rows.
 
 ## Not explained, and not measured
 
