@@ -125,6 +125,7 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, 961b8715, with dependencies compiled | a third machine, idle but for compilers | 11 min 47 s | 13,100 | none |
 | Deep, only the suite `long`, 65a0b1ea | 8 processors, shared with other tests | 48 min | 11,200 | none |
 | Gate, 5269cf16 | the third, idle but for compilers | 13 min 50 s | 15,600 | `TestShardServesWhileItsFormerPrimaryReadsItsFiles`, since the machine was [too quick](tests-that-failed-by-chance.md) |
+| Gate, 124336d6 | the same, at a time when its host stole much | 17 min 49 s | 16,900 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

@@ -135,7 +135,7 @@ Every check passed, and no outcome stayed unknown. A statement cost 654 µs. **T
 
 ## Once the gates refuse
 
-124336d6 notices an open loop on many cold shards, keeps a weak machine spared, prepares fewer spares and has the quicker page guard. It ran the whole main job once, on a fourth set of machines, 25 s after a run at 100,000/s. **Its hosts stole 6% and not 17, and its backends were warm, so again the gain is not the code's alone.** Every answer and invariant checked out, and no outcome stayed unknown.
+124336d6 notices an open loop on many cold shards, keeps a weak machine spared, prepares fewer spares and has the quicker page guard. It ran the whole main job once, on a fourth set of machines, two minutes after a run at 100,000/s. **Its hosts stole 6% and not 17, and its backends were warm, so again the gain is not the code's alone.** Every answer and invariant checked out, and no outcome stayed unknown.
 
 | | 961b8715 | 124336d6 |
 | --- | --- | --- |
@@ -159,12 +159,12 @@ Every check passed, and no outcome stayed unknown. A statement cost 654 µs. **T
 | Primaries that changed, besides the killed one | 61 | 13 |
 | The killed primary's successor served after | 1.46 s | 0.83 s |
 
-The first of the three changes is done, and the third nearly so: the two machines that lost most time led 2.7 and 2.9 shards on average, and no machine stood out. The last one was last for more work, since it had the longest queues for rows. The 45 s at 100,000/s, from cold, served 98,900.
+The first of the three changes is done, and the third nearly so: the two machines that lost most time led 2.7 and 2.9 shards on average, and no machine stood out. Six primaries left for a quicker member. Six were moved by the planner, which had decided three times to relieve a full machine. The last one was last for more work, since it had the longest queues for rows. The 45 s at 100,000/s, from cold, served 98,900.
 
 **What stands in the way now** is the second change, and the hottest sellers.
 
 - The machines are busy. A statement costs 601 µs in Sluice and PostgreSQL, of which primaries' backends have 251 and their nodes 161. The machines' own network path adds 304. The limit allows 457 for both.
-- Each members' machine has 16 threads ready on 8 cores, and still idles 19%. So work comes in bursts, which we did not look into.
+- Each members' machine has 16 threads ready on 8 cores, and still idles 19%. Perhaps work comes in bursts; we did not look.
 - The pools filled: 16,000 processes on 64 primaries. Whether fewer would do better was not tried.
 - About 59 transactions a second wait until their clients give up, by the waits those for the hottest sellers' rows.
 
