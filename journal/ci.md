@@ -126,11 +126,10 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Deep, only the suite `long`, 65a0b1ea | 8 processors, shared with other tests | 48 min | 11,200 | none |
 | Gate, 5269cf16 | the third, idle but for compilers | 13 min 50 s | 15,600 | `TestShardServesWhileItsFormerPrimaryReadsItsFiles`, since the machine was [too quick](tests-that-failed-by-chance.md) |
 | Gate, 124336d6 | the same, at a time when its host stole much | 17 min 49 s | 16,900 | none |
+| Deep, 124336d6, whole | the same, idle | 19 min 16 s | 19,000 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
 The fourth run had nearly the same code as the third, yet every package took 15 to 70% more processor time, even those that only compute. The overlap explains a part at most. The likely cause is the virtual machine's host, which was not checked. So 12 minutes is not yet assured.
 
 The same tests have so taken from 13,100 to 24,600 CPU-seconds, and the product's deadlines do not stretch with that. The runner now compares the batches that have ended with their weights, and fills its lanes that much less, by up to 1.6 times. Whether that prevents failures is not shown.
-
-The deep tier has not yet run whole in this form. Its first weights, many of them guesses, plan 11 minutes, and the part that ran took over half as much again.
