@@ -359,18 +359,16 @@ func (l *Locks) ask(sql string) ([]string, error) {
 }
 
 func (l *Locks) send(sql string) (row []string, err error) {
-	// RunsCode has the backend's locks released with the branch.
-	run, err := l.run(shardwire.Statement{SQL: sql, Effect: shardwire.RunsCode, Options: shardwire.Once})
+	s := shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Options: shardwire.Once}
+	s.Access = shardwire.Access{Sight: shardwire.Blind, Code: shardwire.NoCode, Care: shardwire.Traceless}
+	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
 	if err != nil {
 		return nil, err
 	}
 	defer run.Close()
-	// A query keeps its snapshot until the next statement, so one follows that takes none.
-	rest, err := l.run(shardwire.Statement{SQL: "SET CONSTRAINTS ALL IMMEDIATE"})
-	if err != nil {
+	if err := run.Buffer(); err != nil {
 		return nil, err
 	}
-	defer rest.Close()
 	for row == nil {
 		messages, err := run.Next(0)
 		if err != nil || messages == nil {
@@ -388,14 +386,4 @@ func (l *Locks) send(sql string) (row []string, err error) {
 		}
 	}
 	return row, run.Close()
-}
-
-// run runs a statement to its end, on the branch that has the locks.
-func (l *Locks) run(s shardwire.Statement) (*txn.Run, error) {
-	s.Access.Sight = shardwire.Blind
-	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
-	if err != nil {
-		return nil, err
-	}
-	return run, run.Buffer()
 }

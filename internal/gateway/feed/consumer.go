@@ -74,7 +74,7 @@ func (c *Consumer) CreateSlot(ctx context.Context, name string, temporary bool) 
 	if temporary {
 		holder = c.holder
 	}
-	err := c.feed.round(ctx, func(w *writer, view *survey.Survey) error {
+	_, err := c.feed.round(ctx, func(w *writer, view *survey.Survey) error {
 		b.Release() // that of a round whose commit has failed
 		position, err := w.call("SELECT pg_sluice.create_slot($1, $2, $3, $4)", name, holder, c.pid, c.leaseEnd())
 		if err == nil {
@@ -96,7 +96,7 @@ func (c *Consumer) DropSlot(ctx context.Context, name string, wait bool) error {
 		if err == nil || !wait || sqlerr.From(err).Code != codeInUse {
 			return err
 		}
-		if !alarm.Sleep(ctx, minPause) {
+		if !alarm.Sleep(ctx, gather) {
 			return context.Cause(ctx)
 		}
 	}

@@ -26,12 +26,13 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
-	// While a consumer streams, rounds are minPause apart, or pausePerShard for each shard if that is longer.
-	minPause, pausePerShard = 100 * time.Millisecond, 2 * time.Millisecond
+	// gather is for how long a stream of commits, or of a consumer's confirmations, is left to gather.
+	gather = 100 * time.Millisecond
 	// tendEvery is how often a gateway looks after the slots, and makes a round if no other has.
 	tendEvery = 2 * time.Second
 	// shedAfter is for how long rounds must have failed before shards may give up their changes.
@@ -85,15 +86,16 @@ func (f *Feed) Run(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	tending.Go(func() { f.tend(ctx) })
+	pacer := survey.Pacer{Shards: f.store.Shards, Gather: gather}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-f.wake:
 		}
-		for more := true; more && f.streams.Load() > 0; {
-			_ = f.round(ctx, nil) // tend reports a failure that lasts
-			more = alarm.Sleep(ctx, max(minPause, pausePerShard*time.Duration(f.store.Shards.Count())))
+		for ctx.Err() == nil && f.streams.Load() > 0 {
+			last, _ := f.round(ctx, nil) // tend reports a failure that lasts
+			pacer.Wait(ctx, last, f.store.Schema.Current().Published().With(shardwire.Catalogs))
 		}
 	}
 }
@@ -128,30 +130,30 @@ func (f *Feed) doChores(ctx context.Context, s state) error {
 	}
 	_, err := f.store.call(ctx, 0, "SELECT pg_sluice.tend_feed($1)", f.store.Oracle.Last().Tick)
 	if err == nil && s.Head.Less(f.store.Oracle.Last().Earlier(tendEvery)) {
-		err = f.round(ctx, nil)
+		_, err = f.round(ctx, nil)
 	}
 	return err
 }
 
 // round makes one, and passes last to sequencer.round.
-func (f *Feed) round(ctx context.Context, last lastStep) error {
+func (f *Feed) round(ctx context.Context, last lastStep) (survey.Round, error) {
 	select {
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return survey.Round{}, context.Cause(ctx)
 	case s := <-f.turn:
 		defer func() { f.turn <- s }()
 		for began := time.Now(); ; {
-			err := s.round(ctx, last)
+			made, err := s.round(ctx, last)
 			switch {
 			case err == nil:
 				f.mu.Lock()
 				defer f.mu.Unlock()
 				close(f.grown)
 				f.grown = make(chan struct{})
-				return nil
+				return made, nil
 			case errors.Is(err, survey.ErrSplit), errors.Is(err, errHole):
-			case sqlerr.From(err).Code != sqlerr.CodeRestart || time.Since(began) > txn.DefaultRetryTimeout || !alarm.Sleep(ctx, minPause):
-				return err
+			case sqlerr.From(err).Code != sqlerr.CodeRestart || time.Since(began) > txn.DefaultRetryTimeout || !alarm.Sleep(ctx, gather):
+				return survey.Round{}, err
 			}
 		}
 	}

@@ -16,7 +16,7 @@ func (f *Feed) Position(ctx context.Context, snapshot timestamp.Timestamp) (wal.
 	if err != nil || !s.Used {
 		return s.Head.LSN, err
 	}
-	if err := f.round(ctx, nil); err != nil {
+	if _, err := f.round(ctx, nil); err != nil {
 		return 0, err
 	}
 	s, err = f.store.state(ctx)

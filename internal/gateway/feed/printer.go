@@ -83,7 +83,7 @@ func (p *printer) ask(ctx context.Context, s shardwire.Statement) (values [][]by
 // persist tries again while shard 0 is away, until ctx ends.
 func persist(ctx context.Context, try func() error) error {
 	for {
-		if err := try(); !passes(err) || !alarm.Sleep(ctx, minPause) {
+		if err := try(); !passes(err) || !alarm.Sleep(ctx, gather) {
 			return err
 		}
 	}

@@ -66,12 +66,12 @@ func (t *transaction) size() wal.LSN {
 type lastStep func(*writer, *survey.Survey) error
 
 // round brings the log up to a new snapshot. After a failure the next one finds the same changes.
-func (s *sequencer) round(ctx context.Context, last lastStep) error {
+func (s *sequencer) round(ctx context.Context, last lastStep) (made survey.Round, _ error) {
 	w := s.store.begin(ctx, 0)
 	defer w.close()
 	if last != nil { // or another gateway could get ahead of the snapshot
 		if _, err := lockHead(w); err != nil {
-			return err
+			return made, err
 		}
 	}
 	view, kept := survey.Begin(ctx, s.store.Txns, s.shards), false
@@ -93,7 +93,7 @@ func (s *sequencer) round(ctx context.Context, last lastStep) error {
 		err = moveHead(w, view.Snapshot())
 	}
 	if err != nil {
-		return err
+		return made, err
 	}
 	s.seen = seen
 	for _, t := range found {
@@ -102,12 +102,12 @@ func (s *sequencer) round(ctx context.Context, last lastStep) error {
 		}
 	}
 	if hole { // which would otherwise take the next slot too
-		return cmp.Or(s.purge(ctx), errHole)
+		return made, cmp.Or(s.purge(ctx), errHole)
 	}
 	if time.Since(s.purgedAt) > purgeEvery {
 		_ = s.purge(ctx) // the next round finds the rows again
 	}
-	return nil
+	return survey.Round{Snapshot: view.Snapshot(), Commits: len(found)}, nil
 }
 
 func lockHead(w *writer) (h head, err error) {

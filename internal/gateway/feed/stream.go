@@ -172,7 +172,7 @@ func (s *Stream) watch(ctx context.Context) error {
 			return ErrStopped
 		case <-time.After(s.silence.checkEvery(tendEvery)):
 		case <-s.confirmed:
-			time.Sleep(minPause) // a consumer may confirm each transaction
+			time.Sleep(gather) // a consumer may confirm each transaction
 		}
 		if err := s.confirm(ctx, false); err != nil && !passes(err) {
 			return err

@@ -1,7 +1,7 @@
 // Package notify delivers notifications to a gateway's listening sessions.
 //
-// A notification is a row of sluice.notifications on the shard that sent it. While anybody listens, the Hub
-// reads all shards in rounds, each on one snapshot of the cluster, and takes the rows that its last round could
+// A notification is a row of sluice.notifications on the shard that sent it. While anybody listens, such a commit has the Hub
+// read all shards in a round, on one snapshot of the cluster, and take the rows that its last round could
 // not see. So a listener gets each notification once, in the order of commits, and only when it can read all
 // that the sender wrote. One that cannot be given all of them is told so, and gets no more.
 //
@@ -15,13 +15,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/shards"
+	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
-	// Rounds are minPause apart, or pausePerShard for each shard if that is longer.
-	minPause, pausePerShard = 25 * time.Millisecond, 2 * time.Millisecond
+	// gather is for how long a stream of notifications is left to gather between rounds.
+	gather = 25 * time.Millisecond
 	// maxBacklog is how many bytes of notifications may wait for one listener, and maxRead how many may be read from one shard at once.
 	maxBacklog, maxRead = 32 << 20, 128 << 20
 	// overhead is what a notification counts for besides its payload.
@@ -43,10 +46,11 @@ type Notification struct {
 // Hub serves all of a gateway's listeners.
 type Hub struct {
 	reader reader
-	// wake starts the next round at once.
-	wake chan struct{}
+	pacer  survey.Pacer
 
 	mu sync.Mutex
+	// wake starts the next round at once.
+	wake context.CancelFunc
 	// listeners has the listeners of each channel.
 	listeners map[string]map[*Listener]struct{}
 	// waiting are the calls that the next round answers.
@@ -61,35 +65,36 @@ type request struct {
 }
 
 // NewHub returns a Hub, which does nothing until it is Run.
-func NewHub(txns *txn.Manager, shards int) *Hub {
-	return &Hub{reader: reader{txns: txns, shards: shards}, wake: make(chan struct{}, 1), listeners: map[string]map[*Listener]struct{}{}}
+func NewHub(txns *txn.Manager, cluster *shards.Cluster) *Hub {
+	return &Hub{
+		reader: reader{txns: txns, shards: cluster.Count()}, pacer: survey.Pacer{Shards: cluster, Gather: gather},
+		wake: func() {}, listeners: map[string]map[*Listener]struct{}{},
+	}
 }
 
 // Run reads notifications until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
+		idle, wake := context.WithCancel(ctx)
 		h.mu.Lock()
 		channels, requests := slices.Collect(maps.Keys(h.listeners)), slices.Clone(h.waiting)
+		h.wake = wake
 		h.mu.Unlock()
-		var pause <-chan time.Time
-		if len(channels)+len(requests) > 0 {
-			if len(channels) == 0 {
-				h.reader.seen = nil
-			}
-			found, flooded, err := h.reader.read(ctx, channels)
-			h.finishRound(found, flooded, requests, err)
-			pause = time.After(max(minPause, pausePerShard*time.Duration(h.reader.shards)))
+		if len(channels) == 0 {
+			h.reader.seen = nil
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-h.wake:
-		case <-pause:
+		if len(channels)+len(requests) == 0 {
+			<-idle.Done()
+		} else {
+			news, err := h.reader.read(ctx, channels)
+			h.finishRound(news, requests, err)
+			h.pacer.Wait(idle, news.Round, shardwire.Notifications)
 		}
+		wake()
 	}
 }
 
-func (h *Hub) finishRound(found []Notification, flooded []string, requests []*request, err error) {
+func (h *Hub) finishRound(n news, requests []*request, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err == errMissed { //nolint:errorlint // it is not wrapped
@@ -102,14 +107,14 @@ func (h *Hub) finishRound(found []Notification, flooded []string, requests []*re
 	if err != nil {
 		return
 	}
-	for _, channel := range flooded {
+	for _, channel := range n.flooded {
 		for l := range h.listeners[channel] {
 			l.fail(errBacklog)
 		}
 	}
-	for _, n := range found {
-		for l := range h.listeners[n.Channel] {
-			l.add(n)
+	for _, found := range n.found {
+		for l := range h.listeners[found.Channel] {
+			l.add(found)
 		}
 	}
 	for _, r := range requests {
@@ -140,11 +145,8 @@ func (l *Listener) Catch(ctx context.Context, channels []string) error {
 	h, r := l.hub, &request{l, channels, make(chan struct{})}
 	h.mu.Lock()
 	h.waiting = append(h.waiting, r)
+	h.wake()
 	h.mu.Unlock()
-	select {
-	case h.wake <- struct{}{}:
-	default:
-	}
 	select {
 	case <-r.done:
 		return nil

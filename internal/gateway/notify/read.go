@@ -58,8 +58,16 @@ type reader struct {
 	seen []position
 }
 
-// read makes one round, and also returns the channels that had too many to read. If it fails, other than with errMissed, the next finds the same notifications.
-func (r *reader) read(ctx context.Context, channels []string) (found []Notification, flooded []string, err error) {
+// news is what a round has found.
+type news struct {
+	survey.Round
+	found []Notification
+	// flooded are the channels that had too many to read.
+	flooded []string
+}
+
+// read makes one round. If it fails, other than with errMissed, the next finds the same notifications.
+func (r *reader) read(ctx context.Context, channels []string) (n news, err error) {
 	t := survey.Begin(ctx, r.txns, r.shards)
 	defer t.Close()
 	names, _ := json.Marshal(append([]string{}, channels...)) // cannot fail
@@ -82,40 +90,41 @@ func (r *reader) read(ctx context.Context, channels []string) (found []Notificat
 	var seen []position
 	missed := false
 	for _, a := range answers {
-		rows, seen, flooded = append(rows, a.Rows...), append(seen, a.position), append(flooded, a.Flooded...)
+		rows, seen, n.flooded = append(rows, a.Rows...), append(seen, a.position), append(n.flooded, a.Flooded...)
 		if missed = missed || a.Missed; a.Shards > r.shards {
 			r.shards = a.Shards
-			return nil, nil, survey.ErrSplit
+			return news{}, survey.ErrSplit
 		}
 	}
 	if err == nil {
-		err = sort(t, rows)
+		n.Commits, err = sort(t, rows)
 	}
 	if err != nil {
-		return nil, nil, err
+		return news{}, err
 	}
 	if r.seen = seen; missed {
-		return nil, nil, errMissed
+		return news{}, errMissed
 	}
-	return distinct(rows), flooded, nil
+	n.found, n.Snapshot = distinct(rows), t.Snapshot()
+	return n, nil
 }
 
-// sort puts rows in the order of their commits, and of their sending within each.
-func sort(t *survey.Survey, rows []row) error {
+// sort puts rows in the order of their commits, and of their sending within each. It returns the number of commits.
+func sort(t *survey.Survey, rows []row) (int, error) {
 	commits := map[survey.Key]timestamp.Timestamp{}
 	for _, row := range rows {
 		commits[row.sender()] = timestamp.Timestamp{}
 	}
 	if len(commits) > 1 {
 		if err := t.Date(commits); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b row) int {
 		x, y := commits[a.sender()], commits[b.sender()]
 		return cmp.Or(cmp.Compare(x.Tick, y.Tick), cmp.Compare(x.Counter, y.Counter), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Sent, b.Sent))
 	})
-	return nil
+	return len(commits), nil
 }
 
 // distinct keeps the first of a transaction's equal notifications, as PostgreSQL does.

@@ -139,7 +139,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards, config.Limits.StatementTokens), ddl: ddl.NewRunner(config.Txns),
 		locks:    advisory.NewKeeper(config.Txns),
-		hub:      notify.NewHub(config.Txns, config.Shards.Count()),
+		hub:      notify.NewHub(config.Txns, config.Shards),
 		feed:     feed.New(feed.Config{Txns: config.Txns, Shards: config.Shards, Oracle: config.Oracle, Schema: config.Schema, Limit: config.SlotLag}),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),

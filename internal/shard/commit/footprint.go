@@ -129,10 +129,11 @@ func (f *Footprint) Alters(s shardwire.Statement) bool {
 
 func (f *Footprint) alters(t *Touch) bool {
 	altersAll := f.writes == shardwire.AllTables && (f.cover == nil || f.cover.Tables == everyTable)
-	return altersAll || f.writesAny(t.Reads) || f.writesAny(t.targets()) || f.writesAny(t.Refers)
+	return altersAll || f.WritesAny(t.Reads) || f.WritesAny(t.targets()) || f.WritesAny(t.Refers)
 }
 
-func (f *Footprint) writesAny(tables shardwire.Tables) bool {
+// WritesAny reports whether f may have written one of the tables.
+func (f *Footprint) WritesAny(tables shardwire.Tables) bool {
 	return f.writes.Meets(tables) && (f.cover == nil || f.cover.meets(tables))
 }
 

@@ -14,6 +14,8 @@ type Conduct struct {
 	Forgets bool
 	// Folds says that its plans, or those of its functions, may hold a result that has changed since.
 	Folds bool
+	// KeepsLocks says that, although Traceless, it may leave session-level advisory locks.
+	KeepsLocks bool
 }
 
 // history is what a backend has been through and cannot forget. It decides whom the backend may still serve.

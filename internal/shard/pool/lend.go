@@ -16,6 +16,8 @@ type loan struct {
 	touched []string
 	// traced says that a statement has run that may have left anything behind.
 	traced bool
+	// locked says that there may be session-level advisory locks.
+	locked bool
 	// misled says that queueCheck's statement has failed.
 	misled bool
 	// stretch is zero until a statement draws or recalls.
@@ -193,10 +195,11 @@ func (b *Backend) Record(c Conduct) {
 	l := &b.loan
 	b.history.record(l.Demand, l.current, c, b.server.declarationsAt(l.Schema))
 	l.traced = l.traced || !c.Traceless
+	l.locked = l.locked || l.traced || c.KeepsLocks
 }
 
 // unfinished reports whether Finish has anything to do.
-func (b *Backend) unfinished() bool { return !b.broken && (b.InTransaction() || b.loan.traced) }
+func (b *Backend) unfinished() bool { return !b.broken && (b.InTransaction() || b.loan.traced || b.loan.locked) }
 
 // Finish rolls back, and waits for that. All earlier replies must have been read.
 //
@@ -210,10 +213,14 @@ func (b *Backend) Finish() {
 		b.QueueOwn("ROLLBACK")
 	}
 	if b.loan.traced {
-		for _, sql := range []string{"RESET ROLE", "RESET ALL", "CLOSE ALL", "UNLISTEN *", "DISCARD TEMP", "SELECT pg_catalog.pg_advisory_unlock_all()"} {
+		for _, sql := range []string{"RESET ROLE", "RESET ALL", "CLOSE ALL", "UNLISTEN *", "DISCARD TEMP"} {
 			b.QueueOwn(sql)
 		}
 		b.lasting, b.loan.traced = plain, false
+	}
+	if b.loan.locked {
+		b.QueueOwn("SELECT pg_catalog.pg_advisory_unlock_all()")
+		b.loan.locked = false
 	}
 	if _, err := b.Run(); err != nil {
 		b.Close()

@@ -134,6 +134,7 @@ func (s *Service) Register(mux *link.Mux) {
 	handleCall(s, mux, split.MethodSeal, (*term).seal)
 	handleCall(s, mux, MethodPause, (*term).pauseCommits)
 	handleCall(s, mux, MethodCut, (*term).cut)
+	link.HandleCall(mux, shardwire.MethodWatch, s.answerWatch)
 }
 
 type ignore struct{}
