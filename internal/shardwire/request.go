@@ -311,6 +311,8 @@ const (
 	Unprepared
 	// Heard says that the client is to get its notices, although it is Privileged.
 	Heard
+	// Own marks one of a gateway's few texts whose meaning no setting or schema changes. It stays prepared.
+	Own
 )
 
 // Changes reports whether s may leave anything in its transaction.

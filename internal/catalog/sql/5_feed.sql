@@ -94,3 +94,11 @@ BEGIN
     INSERT INTO sluice.feed_rows VALUES (pg_current_xact_id(), 0, 0, 0, '0/0', '');
   END IF;
 END $$;
+
+-- Gives the timestamps of those transactions whose home is this shard. Other shards may have a lookup's fence for them.
+CREATE FUNCTION pg_sluice.find_commits(keys json) RETURNS SETOF json LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN QUERY SELECT json_build_object('Session', "Session", 'Seq', "Seq", 'Tick', tick, 'Counter', counter)
+    FROM json_to_recordset(keys) AS wanted ("Session" int8, "Seq" int8),
+      LATERAL (SELECT tick, counter FROM sluice.outcomes o WHERE (o.session, o.seq) = ("Session", "Seq") AND attempt IS NOT NULL LIMIT 1) AS o;
+END $$;

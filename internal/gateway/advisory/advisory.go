@@ -55,12 +55,28 @@ type Lock struct {
 	Lent bool
 }
 
-func (l Lock) call(function string) string {
+// NewLock returns the lock on one bigint or two integers.
+func NewLock(key []int64, shared bool) Lock {
+	var parts []string
+	for _, n := range key {
+		parts = append(parts, fmt.Sprintf("'%d'", n))
+	}
+	return Lock{Key: strings.Join(parts, ", "), Shared: shared}
+}
+
+// call returns a query that passes the key to one of PostgreSQL's functions.
+func (l Lock) call(function string) shardwire.Statement {
 	if l.Shared {
 		function += "_shared"
 	}
-	return fmt.Sprintf("SELECT pg_catalog.%s(%s)", function, l.Key)
+	keys, args := l.keys(), "$1::pg_catalog.int8"
+	if len(keys) == 2 {
+		args = "$1::pg_catalog.int4, $2::pg_catalog.int4"
+	}
+	return shardwire.Statement{SQL: fmt.Sprintf("SELECT pg_catalog.%s(%s), sluice.backend_pid()", function, args), Bind: pgwire.TextBind(keys...)}
 }
+
+func (l Lock) keys() []string { return strings.Split(strings.ReplaceAll(l.Key, "'", ""), ", ") }
 
 // Keeper is the gateway-wide part.
 type Keeper struct {
@@ -143,8 +159,8 @@ func (l *Locks) Awaited() (key []int64, shared bool, since time.Time) {
 	if w == nil {
 		return nil, false, since
 	}
-	for part := range strings.SplitSeq(w.Key, ",") {
-		n, _ := strconv.ParseInt(strings.Trim(part, "' "), 10, 64) // PostgreSQL has taken it
+	for _, part := range w.keys() {
+		n, _ := strconv.ParseInt(part, 10, 64) // PostgreSQL has taken it
 		key = append(key, n)
 	}
 	return key, w.Shared, w.since
@@ -235,7 +251,7 @@ func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
 		l.open(o)
 	}
 	l.txn.SetSettings(o.Settings)
-	row, err := l.ask(lock.call("pg_try_advisory_lock") + ", sluice.backend_pid()")
+	row, err := l.ask(lock.call("pg_try_advisory_lock"))
 	if err == nil && row[0] == "t" {
 		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
 			l.close()
@@ -297,7 +313,7 @@ func (l *Locks) UnlockAll(linger bool) {
 		return
 	}
 	if l.txn != nil {
-		_, _ = l.ask("SELECT pg_catalog.pg_advisory_unlock_all()") // a failure releases them too
+		_, _ = l.ask(shardwire.Statement{SQL: "SELECT pg_catalog.pg_advisory_unlock_all()"}) // a failure releases them too
 	}
 	clear(l.held)
 	l.close()
@@ -320,7 +336,7 @@ func (l *Locks) confirm() error {
 	case l.txn == nil:
 		return errLost
 	}
-	_, err := l.ask("SELECT")
+	_, err := l.ask(shardwire.Statement{SQL: "SELECT"})
 	return err
 }
 
@@ -341,9 +357,9 @@ func (l *Locks) close() {
 }
 
 // ask returns a query's one row. Any failure ends the transaction, and with it the locks.
-func (l *Locks) ask(sql string) ([]string, error) {
+func (l *Locks) ask(s shardwire.Statement) ([]string, error) {
 	for {
-		row, err := l.send(sql)
+		row, err := l.send(s)
 		switch {
 		case err == nil:
 			return row, nil
@@ -358,8 +374,8 @@ func (l *Locks) ask(sql string) ([]string, error) {
 	}
 }
 
-func (l *Locks) send(sql string) (row []string, err error) {
-	s := shardwire.Statement{SQL: sql, Effect: shardwire.Writes, Options: shardwire.Once}
+func (l *Locks) send(s shardwire.Statement) (row []string, err error) {
+	s.Effect, s.Options = shardwire.Writes, shardwire.Own
 	s.Access = shardwire.Access{Sight: shardwire.Blind, Code: shardwire.NoCode, Care: shardwire.Traceless}
 	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
 	if err != nil {

@@ -1,12 +1,12 @@
 package advisory
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn"
+	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/txid"
 )
@@ -88,7 +88,10 @@ func (l *Locks) search(s *search, lock Lock) error {
 	if probes == nil {
 		return nil
 	}
-	row, err := l.ask(fmt.Sprintf("SELECT sluice.advisory_holders(ARRAY[%s]::pg_catalog.int8[], %t)", lock.Key, lock.Shared))
+	row, err := l.ask(shardwire.Statement{
+		SQL:  "SELECT sluice.advisory_holders($1::pg_catalog.int8[], $2::pg_catalog.bool)",
+		Bind: pgwire.TextBind("{"+strings.Join(lock.keys(), ",")+"}", strconv.FormatBool(lock.Shared)),
+	})
 	if err != nil {
 		return err
 	}

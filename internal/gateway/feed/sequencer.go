@@ -119,6 +119,7 @@ func lockHead(w *writer) (h head, err error) {
 }
 
 func moveHead(w *writer, to timestamp.Timestamp) error {
+	w.last = true
 	if _, err := w.call("UPDATE sluice.feed_head SET tick = $1, counter = $2 WHERE (tick, counter) < ($1, $2)", to.Tick, to.Counter); err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (st store) state(ctx context.Context) (s state, err error) {
 
 // read returns, in binary, what is durable on shard 0.
 func (st store) read(ctx context.Context, sql string, args ...any) ([][][]byte, error) {
-	statement := shardwire.Statement{SQL: sql, Bind: bind(true, args), Access: shardwire.Harmless}
+	statement := shardwire.Statement{SQL: sql, Bind: bind(true, args), Options: shardwire.Own, Access: shardwire.Harmless}
 	messages, _, err := st.Shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{statement}})
 	if err != nil {
 		return nil, err
@@ -79,8 +79,8 @@ func bind(binaryResults bool, args []any) []byte {
 type writer struct {
 	*txn.Txn
 	shard int
-	// lone says that its one statement commits.
-	lone bool
+	// last says that its next statement commits.
+	last bool
 	stop func() bool
 }
 
@@ -97,8 +97,8 @@ func (w *writer) close() {
 
 // call returns the first value that a statement gives.
 func (w *writer) call(sql string, args ...any) (value []byte, err error) {
-	statement := shardwire.Statement{SQL: sql, Bind: bind(false, args), Effect: shardwire.Writes, Access: ownWrites}
-	run, err := w.Send(txn.Batch{Statements: []txn.Statement{{Shard: w.shard, Statement: statement}}, Commit: w.lone})
+	statement := shardwire.Statement{SQL: sql, Bind: bind(false, args), Effect: shardwire.Writes, Options: shardwire.Own, Access: ownWrites}
+	run, err := w.Send(txn.Batch{Statements: []txn.Statement{{Shard: w.shard, Statement: statement}}, Commit: w.last})
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (w *writer) call(sql string, args ...any) (value []byte, err error) {
 func (st store) call(ctx context.Context, shard int, sql string, args ...any) ([]byte, error) {
 	w := st.begin(ctx, shard)
 	defer w.close()
-	for w.lone = true; ; {
+	for w.last = true; ; {
 		value, err := w.call(sql, args...)
 		if err == nil {
 			err = w.Commit()

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -13,29 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-// readSQL takes the term and snapshot of the last round, and the channels.
-// A later term may give out again the xids that a snapshot took for finished.
-// A transaction's equal notifications count as one. Where there are too many, the largest channels are left out.
-// A row without a channel stands for purged ones: it has their highest term and xid, and a snapshot that showed them all.
-var readSQL = `WITH new AS (
-		SELECT * FROM sluice.notifications WHERE term > $1::int8
-		UNION ALL SELECT * FROM sluice.notifications WHERE term <= $1::int8
-			AND xid >= pg_snapshot_xmin($2::pg_snapshot) AND (channel = '' OR NOT pg_visible_in_snapshot(xid, $2::pg_snapshot))
-	), missed AS (
-		SELECT FROM new WHERE CASE WHEN channel = '' THEN term > $1::int8 OR NOT pg_visible_in_snapshot(xid, $2::pg_snapshot)
-			OR EXISTS (SELECT FROM pg_snapshot_xip($2::pg_snapshot) running WHERE running < xid AND pg_visible_in_snapshot(running, payload::pg_snapshot)) END
-	), heard AS (
-		SELECT session, seq, min(sent) AS sent, channel, payload FROM new WHERE channel IN (SELECT json_array_elements_text($3::json))
-		GROUP BY session, seq, channel, payload
-	), flooded AS (
-		SELECT channel FROM (SELECT channel, size, sum(size) OVER (ORDER BY size) FROM
-			(SELECT channel, sum(octet_length(payload) + ` + strconv.Itoa(overhead) + `) FROM heard GROUP BY channel) AS sizes (channel, size)) AS sizes (channel, size, total)
-		WHERE size > ` + strconv.Itoa(maxBacklog) + ` OR total > ` + strconv.Itoa(maxRead) + `
-	)
-	SELECT json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot(),
-		'Missed', EXISTS (TABLE missed), 'Flooded', ARRAY(TABLE flooded), 'Rows',
-		(SELECT json_agg(json_build_object('Session', session, 'Seq', seq, 'Sent', (extract(epoch FROM sent) * 1e6)::int8, 'Channel', channel, 'Payload', payload))
-			FROM heard WHERE channel NOT IN (TABLE flooded)))`
+var readSQL = fmt.Sprintf("SELECT pg_sluice.read_notifications($1, $2, $3, %d, %d, %d)", overhead, maxBacklog, maxRead)
 
 // never is a term and an xid that no row has reached.
 const never = "4611686018427387903"

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,6 +17,21 @@ type AdvisoryLock struct {
 	Try, Unlock, Shared bool
 	// Key is a query, with the statement's parameters, for the call's arguments: one bigint or two integers.
 	Key string
+	// Operands has one for each argument.
+	Operands []Operand
+}
+
+// Operand is an argument that is a bare Param, from 1, or a number's Text. It is zero for any other.
+type Operand struct {
+	Param int
+	Text  string
+}
+
+func operand(arg *pg.Node) Operand {
+	if n := arg.GetAConst().GetIval(); n != nil {
+		return Operand{Text: strconv.Itoa(int(n.Ival))}
+	}
+	return Operand{Param: int(arg.GetParamRef().GetNumber()), Text: arg.GetAConst().GetFval().GetFval()}
 }
 
 func (*AdvisoryLock) statement() {}
@@ -58,12 +74,14 @@ func advisoryLock(function string, target *pg.ResTarget) (*AdvisoryLock, error) 
 		keyType = "int4"
 	}
 	var keys []*pg.Node
+	var operands []Operand
 	for _, arg := range args {
 		keys = append(keys, tree.Target("", tree.Cast(arg, "pg_catalog", keyType)))
+		operands = append(operands, operand(arg))
 	}
 	key, err := tree.Print(tree.Node(tree.Query(keys)))
 	if err != nil {
 		return nil, err
 	}
-	return &AdvisoryLock{Column: tree.ColumnName(target), Try: name[1] != "", Unlock: name[2] != "", Shared: name[3] != "", Key: key}, nil
+	return &AdvisoryLock{Column: tree.ColumnName(target), Try: name[1] != "", Unlock: name[2] != "", Shared: name[3] != "", Key: key, Operands: operands}, nil
 }

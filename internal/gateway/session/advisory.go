@@ -1,7 +1,7 @@
 package session
 
 import (
-	"strings"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -131,8 +132,30 @@ func (s *session) lockKey(p *portal, a *plan.AdvisoryLock) ([]byte, error) {
 	return s.collect(a.Key, types, bind)
 }
 
+// plainKey returns a lock's key if its arguments are integers that fit, which takes no shard.
+func plainKey(p *portal, a *plan.AdvisoryLock) (key []int64, ok bool) {
+	args, _ := frontend.DecodeArguments(p.bind) // checked when it was bound
+	for _, o := range a.Operands {
+		n, err := strconv.ParseInt(o.Text, 10, 64)
+		ok = err == nil
+		if i := o.Param - 1; i >= 0 && i < min(args.Count, len(p.statement.params)) && args.Value(i) != nil {
+			v := shardkey.Value{Data: args.Value(i), Binary: args.ParamFormats.Binary(i), OID: p.statement.params[i]}
+			n, ok = shardkey.Integer(v)
+			ok = ok && (v.OID == pgtype.Int8OID || v.OID == pgtype.Int4OID && n == int64(int32(n)) || v.OID == pgtype.Int2OID && n == int64(int16(n)))
+		}
+		if !ok || len(a.Operands) == 2 && n != int64(int32(n)) {
+			return nil, false
+		}
+		key = append(key, n)
+	}
+	return key, true
+}
+
 // lockOf returns the lock that a call names. It has no key if an argument is NULL.
 func (s *session) lockOf(p *portal, a *plan.AdvisoryLock) (lock advisory.Lock, err error) {
+	if key, ok := plainKey(p, a); ok {
+		return advisory.NewLock(key, a.Shared), nil
+	}
 	messages, err := s.lockKey(p, a)
 	if err != nil {
 		return lock, err
@@ -141,14 +164,15 @@ func (s *session) lockOf(p *portal, a *plan.AdvisoryLock) (lock advisory.Lock, e
 	if err != nil || len(rows) != 1 {
 		return lock, sqlerr.Unsupported("Lock one key in each statement.", "an advisory lock's key must be a single value")
 	}
-	var keys []string
+	var key []int64
 	for _, value := range rows[0] {
 		if value == nil {
 			return lock, nil
 		}
-		keys = append(keys, "'"+string(value)+"'")
+		n, _ := strconv.ParseInt(string(value), 10, 64) // PostgreSQL has cast it
+		key = append(key, n)
 	}
-	return advisory.Lock{Key: strings.Join(keys, ", "), Shared: a.Shared}, nil
+	return advisory.NewLock(key, a.Shared), nil
 }
 
 func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {

@@ -17,10 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/txid/pack"
 )
 
-// commitsSQL finds the timestamps of the given transactions whose home is the shard. Other shards may have a lookup's fence for them.
-const commitsSQL = `SELECT json_build_object('Session', o.session, 'Seq', o.seq, 'Tick', tick, 'Counter', counter)
-	FROM json_to_recordset($1::json) AS wanted ("Session" int8, "Seq" int8) JOIN sluice.outcomes o ON (o.session, o.seq) = ("Session", "Seq")
-	WHERE o.attempt IS NOT NULL`
+const commitsSQL = "SELECT pg_sluice.find_commits($1)"
 
 // packsSQL finds the packs that may hold them. Only a reader that has fallen minutes behind needs those.
 var packsSQL = `SELECT json_build_object('Session', session, 'Seq', first, 'Commits', encode(commits, 'base64'))
@@ -53,9 +50,10 @@ func (s *Survey) Close() {
 	s.Txn.Close()
 }
 
-// Query returns a part of a batch that reads one shard.
+// Query returns a part of a batch that reads one shard. Its plan is kept, and so must suit tables of any size.
 func Query(shard int, joined bool, sql string, bind []byte) txn.Statement {
-	return txn.Statement{Shard: shard, Joined: joined, Statement: shardwire.Statement{SQL: sql, Bind: bind, Access: shardwire.Harmless}}
+	s := shardwire.Statement{SQL: sql, Bind: bind, Options: shardwire.Own, Access: shardwire.Harmless}
+	return txn.Statement{Shard: shard, Joined: joined, Statement: s}
 }
 
 // Ask runs a query of one JSON column on every shard, and returns the rows in the order of their shards.

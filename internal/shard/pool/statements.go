@@ -132,6 +132,15 @@ func (b *Backend) QueueBind(sql string, types []uint32, bind []byte, schema uint
 		}
 	}
 	b.literals.bound++
+	b.queueBind(c, sql, types, bind)
+}
+
+// QueueOwnBind is QueueBind for a statement whose meaning no setting or schema changes.
+func (b *Backend) QueueOwnBind(sql string, types []uint32, bind []byte) {
+	b.queueBind(b.statements.own, sql, types, bind)
+}
+
+func (b *Backend) queueBind(c cache, sql string, types []uint32, bind []byte) {
 	name := b.queueParse(c, sql, types)
 	if len(bind) == 0 {
 		bind = noParameters
