@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestAdvisoryLocks(t *testing.T) {
@@ -59,4 +61,39 @@ func TestAReplayTakesNoAdvisoryLockTwice(t *testing.T) {
 	}
 	wg.Wait()
 	open(t, 0).Want("8|20|20", "SELECT count(*), min(v), max(v) FROM t")
+}
+
+func TestSessionsLocksReuseTheirBackends(t *testing.T) {
+	a, b := begin(t), open(t, 1)
+	started := func() float64 { return testcluster.Metric(t, cluster.Primary(t, 0), "sluice_backends_started_total") }
+	before := started()
+	for key := range 40 {
+		a.Run("SELECT pg_advisory_lock(%d)", key)
+		a.Want("t", "SELECT pg_advisory_unlock(%d)", key)
+	}
+	if count := started() - before; count >= 20 {
+		t.Errorf("40 locks started %v backends", count)
+	}
+
+	// A backend that is used again has none of a lost session's locks.
+	a.Run("SELECT pg_advisory_lock(7)")
+	a.Close(t.Context())
+	b.Await("0", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
+	testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 0))).Await("0", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'")
+}
+
+func TestEverySpellingOfAKeyIsOneLock(t *testing.T) {
+	a, b := begin(t), open(t, 1)
+	a.RunEach("SELECT pg_advisory_lock(-5000000000)", "SELECT pg_advisory_lock(0, -7)")
+	for sql, args := range map[string][]any{
+		"(-5000000000)": nil, "(-4999999999 - 1)": nil, "($1)": {int64(-5000000000)}, "($1::numeric::bigint)": {"-5000000000"},
+		"(0, -7)": nil, "('0', ' -7')": nil, "($1, $2)": {0, -7}, "(0, $1)": {int16(-7)},
+	} {
+		got := true
+		if err := b.QueryRow(t.Context(), "SELECT pg_try_advisory_lock"+sql, args...).Scan(&got); got || err != nil {
+			t.Errorf("%s: got %t, %v", sql, got, err)
+		}
+	}
+	b.Want("t", "SELECT pg_try_advisory_lock(0)")
+	b.Fails("22003", "SELECT pg_advisory_lock(1, 5000000000)")
 }

@@ -27,6 +27,10 @@ END $$;
 CREATE FUNCTION pg_sluice.read_notifications(last_term bigint, seen pg_snapshot, channels json, overhead integer, most_each bigint, most bigint)
   RETURNS json LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
+  -- Most shards have nothing in most rounds, and the full query takes long to start.
+  IF NOT EXISTS (SELECT FROM sluice.notifications WHERE term > last_term) AND NOT EXISTS (SELECT FROM sluice.notifications WHERE xid >= pg_snapshot_xmin(seen)) THEN
+    RETURN json_build_object('Shards', sluice.shard_count(), 'Term', sluice.told(3), 'Snapshot', pg_current_snapshot());
+  END IF;
   RETURN (WITH fresh AS (
     SELECT * FROM sluice.notifications WHERE term > last_term
     UNION ALL SELECT * FROM sluice.notifications WHERE term + 0 <= last_term

@@ -336,7 +336,7 @@ func (l *Locks) confirm() error {
 	case l.txn == nil:
 		return errLost
 	}
-	_, err := l.ask(shardwire.Statement{SQL: "SELECT"})
+	_, err := l.ask(shardwire.Statement{SQL: "SELECT", Access: shardwire.Access{Proof: shardwire.Lockless}})
 	return err
 }
 
@@ -376,7 +376,7 @@ func (l *Locks) ask(s shardwire.Statement) ([]string, error) {
 
 func (l *Locks) send(s shardwire.Statement) (row []string, err error) {
 	s.Effect, s.Options = shardwire.Writes, shardwire.Own
-	s.Access = shardwire.Access{Sight: shardwire.Blind, Code: shardwire.NoCode, Care: shardwire.Traceless}
+	s.Access.Sight, s.Access.Code, s.Access.Care = shardwire.Blind, shardwire.NoCode, shardwire.Traceless
 	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
 	if err != nil {
 		return nil, err

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // maxWatches is how many may wait at once. A gateway has two.
 const maxWatches = 1024
+
+var wakes = promauto.NewCounter(prometheus.CounterOpts{Name: "sluice_readers_woken_total", Help: "Times that a commit woke a gateway's listeners or its change feed."})
 
 // watch is a gateway's wait for a commit. The term's mutex guards the list of them.
 type watch struct {
@@ -29,6 +34,7 @@ func (s *Service) answerWatch(ctx context.Context, q shardwire.Watch) (none stru
 	defer t.mu.Unlock()
 	switch {
 	case t.core.Ledger.WrittenSince(w.tables, q.After):
+		wakes.Inc()
 		return none, nil
 	case len(t.watches) == maxWatches:
 		return none, errors.New("too many watches are waiting on this shard")
@@ -50,6 +56,7 @@ func (t *term) ringWatches(e *commit.Entry) {
 	t.watches = slices.DeleteFunc(t.watches, func(w *watch) bool {
 		concerned := e.WritesAny(w.tables)
 		if concerned {
+			wakes.Inc()
 			close(w.rung)
 		}
 		return concerned
