@@ -199,7 +199,9 @@ func (b *Backend) Record(c Conduct) {
 }
 
 // unfinished reports whether Finish has anything to do.
-func (b *Backend) unfinished() bool { return !b.broken && (b.InTransaction() || b.loan.traced || b.loan.locked) }
+func (b *Backend) unfinished() bool {
+	return !b.broken && (b.InTransaction() || b.loan.traced || b.loan.locked)
+}
 
 // Finish rolls back, and waits for that. All earlier replies must have been read.
 //
