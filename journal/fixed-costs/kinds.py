@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Divides some processors' time among the kinds of a local cluster's processes.
 
-kinds.py DIR FIRST-LAST START SECONDS: for the cluster in DIR, on those processors, from the Unix time START.
+kinds.py DIR FIRST-LAST SECONDS: for the cluster in DIR, on those processors.
 Each kind gets cores running/cores waiting to run/thousands of switches a second/processes.
 """
 import collections
@@ -65,8 +65,8 @@ def machine(cpus: range) -> dict[str, float]:
     return totals
 
 
-def main(top: str, cpus: range, start: float, seconds: float) -> None:
-    samples = []
+def main(top: str, cpus: range, seconds: float) -> None:
+    samples, start = [], time.time()
     for at in start, start + seconds:
         time.sleep(max(0, at - time.time()))
         found = kinds(top)
@@ -82,4 +82,4 @@ def main(top: str, cpus: range, start: float, seconds: float) -> None:
 
 
 first, last = sys.argv[2].split("-")
-main(sys.argv[1], range(int(first), int(last) + 1), float(sys.argv[3]), float(sys.argv[4]))
+main(sys.argv[1], range(int(first), int(last) + 1), float(sys.argv[3]))
