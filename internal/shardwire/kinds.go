@@ -121,6 +121,9 @@ const (
 // Has reports whether s has any of those uses.
 func (s Sequences) Has(uses Sequences) bool { return s&uses != 0 }
 
+// DrawMadeWay is the reason of a Conflict whose statement has given up its backend, rather than wait longer for a value from shard 0.
+const DrawMadeWay = "shard 0 is slow to give sequence values, and others need this backend"
+
 // Draws reports whether a may call nextval or setval.
 func (a *Access) Draws() bool { return a.Sequences.Has(Draws) }
 

@@ -96,3 +96,49 @@ func TestWaitersForASequenceLeaveBackendsToOthers(t *testing.T) {
 		t.Error("none made way")
 	}
 }
+
+// No gateway knows that these wait for shard 0, or that their backends are scarce. Shard 1 is short of them from 8 on.
+func TestFirstStatementsThatDrawLeaveBackendsToOthers(t *testing.T) {
+	const each = 16
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1, ShardFlags: []string{"--max-backends=16"}})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE a (k int, id serial)", "SELECT create_distributed_table('a', 'k')",
+		"CREATE FUNCTION add(key int) RETURNS int LANGUAGE sql AS 'INSERT INTO a (k) VALUES (key) RETURNING id'")
+	key := s.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1")
+	const insert, call = "INSERT INTO a (k) VALUES (%d)", "SELECT add(%d)"
+	groups := []struct {
+		sql, timeout string
+		sessions     []testcluster.Session
+		answers      []func() (string, error)
+	}{{sql: insert, timeout: "2s"}, {sql: call, timeout: "2s"}, {sql: insert, timeout: "10min"}}
+	for i := range each * len(groups) {
+		g, w := &groups[i/each], c.Session(t, 0)
+		w.Run(g.sql, key)
+		w.Run("SET sluice.retry_timeout = '%s'", g.timeout)
+		g.sessions = append(g.sessions, w)
+	}
+	zero := c.Primary(t, 0).Name
+	testcluster.Check(t, c.Kill(zero))
+	for i := range each * len(groups) {
+		g := &groups[i%len(groups)]
+		g.answers = append(g.answers, g.sessions[i/len(groups)].Start(g.sql, key))
+	}
+	for _, g := range groups[:2] {
+		madeWay := false
+		for _, answer := range g.answers {
+			_, err := answer()
+			madeWay = strings.Contains(testcluster.WantError(t, err, "40001").Message, "others need the backends") || madeWay
+		}
+		if !madeWay {
+			t.Errorf("no %s made way", g.sql)
+		}
+	}
+	s.Run("INSERT INTO a VALUES (%d, 0)", key)
+
+	testcluster.Check(t, c.Start(zero))
+	for _, answer := range groups[2].answers {
+		_, err := answer()
+		testcluster.Check(t, err)
+	}
+	s.Want("65|65", "SELECT count(*), count(DISTINCT id) FROM a")
+}

@@ -83,6 +83,7 @@ func (t *Txn) endPass() {
 // so that the client's rerun does not at once take the backend again.
 func (t *Txn) awaitRecovery(ctx context.Context, shard int) bool {
 	conduct := t.manager.config.Shards.Conduct(shard)
+	conduct.Asked(shards.Now()) // only another shard may have seen its silence
 	for began := time.Now(); alarm.Sleep(ctx, recoveryPoll); {
 		if state := conduct.State(); state == straggler.Sound || state == straggler.Slow && time.Since(began) >= slowPause {
 			return true

@@ -191,6 +191,9 @@ func (c *Core) leaveShare(b *Branch) {
 	}
 }
 
+// Short reports whether those that keep backends while they wait for another shard must make way.
+func (c *Core) Short() bool { return c.shares.short() }
+
 // Flowing reports whether backends have lately come free from work like b's. If not, those who
 // have them are waiting for locks or for their clients, and a queue is no sign of overload.
 func (c *Core) Flowing(b *Branch) bool {

@@ -14,3 +14,14 @@ func (s *Service) BeginDraw(session uint64) (timestamp.Timestamp, error) {
 	defer t.mu.Unlock()
 	return t.core.Ledger.Clock(), nil
 }
+
+// Short reports whether the shard is short of backends.
+func (s *Service) Short() bool {
+	t := s.serving.Load()
+	if t == nil {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Short()
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/draw"
 	"github.com/sluicedb/sluice/internal/shard/desk"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -18,9 +19,9 @@ const aheadShare = 8
 
 // openDesk answers sluice.fetch_value. A query is "STATEMENT NAME", or "wait" to go on waiting.
 // Its command tag is {first,step,count}, or {} for "not yet".
-func openDesk(ctx context.Context, dataDir string, values *batcher) error {
+func openDesk(ctx context.Context, dataDir string, values *batcher, late *lateness) error {
 	return desk.Open(ctx, dataDir, desk.Sequences, func() desk.Clerk {
-		v := visitor{values: values, answers: make(chan draw.Answer, 1), silence: time.NewTimer(desk.MaxSilence), given: map[string]int{}}
+		v := visitor{values: values, late: late, answers: make(chan draw.Answer, 1), silence: time.NewTimer(desk.MaxSilence), given: map[string]int{}}
 		return func(query string, send func(pgproto3.BackendMessage)) {
 			if statement, name, asks := strings.Cut(query, " "); asks {
 				v.ask(statement, name)
@@ -33,11 +34,13 @@ func openDesk(ctx context.Context, dataDir string, values *batcher) error {
 // visitor is one backend at the desk.
 type visitor struct {
 	values  *batcher
+	late    *lateness
 	answers chan draw.Answer
 	silence *time.Timer
-	// name is the sequence that it asked for last, and waiting says that it has not had the answer.
-	name    string
+	// asked is its last question, and waiting says that it has not had the answer.
+	asked   *question
 	waiting bool
+	madeWay bool
 	// given counts each sequence's values that the statement has had.
 	statement string
 	given     map[string]int
@@ -51,12 +54,22 @@ func (v *visitor) ask(statement, name string) {
 	if v.waiting {
 		v.answers = make(chan draw.Answer, 1) // the last question was cancelled, and its values are too old
 	}
-	v.name, v.waiting = name, true
-	answers := v.answers
-	v.values.ask(name, v.given[name]/aheadShare, func(got draw.Answer) { answers <- got })
+	q, answers := &question{name: name, askedAt: time.Now()}, v.answers
+	v.asked, v.waiting = q, true
+	// Retries would else pile up requests for as long as shard 0 is silent.
+	if v.madeWay = v.late.mustMakeWay(q); v.madeWay {
+		return
+	}
+	v.values.ask(name, v.given[name]/aheadShare, func(got draw.Answer) {
+		v.late.noteAnswer(q)
+		answers <- got
+	})
 }
 
 func (v *visitor) await() pgproto3.BackendMessage {
+	if v.madeWay {
+		return &pgproto3.ErrorResponse{Severity: "ERROR", Code: sqlerr.CodeRestart, Message: shardwire.DrawMadeWay}
+	}
 	v.silence.Reset(desk.MaxSilence)
 	defer v.silence.Stop()
 	var got draw.Answer
@@ -64,6 +77,7 @@ func (v *visitor) await() pgproto3.BackendMessage {
 	case got = <-v.answers:
 		v.waiting = false
 	case <-v.silence.C:
+		v.madeWay = v.waiting && v.late.mustMakeWay(v.asked)
 		return &pgproto3.CommandComplete{CommandTag: []byte("{}")}
 	}
 	if got.Err != nil {
@@ -71,7 +85,7 @@ func (v *visitor) await() pgproto3.BackendMessage {
 		return &pgproto3.ErrorResponse{Severity: "ERROR", Code: e.Code, Message: e.Message}
 	}
 	step, count := firstRun(got.Values)
-	v.given[v.name] += count
+	v.given[v.asked.name] += count
 	return &pgproto3.CommandComplete{CommandTag: fmt.Appendf(nil, "{%d,%d,%d}", got.Values[0], step, count)}
 }
 

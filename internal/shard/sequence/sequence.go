@@ -46,6 +46,8 @@ type Term struct {
 	Rounds *confirm.Asker
 	// BeginDraw gives draw.Answer.At.
 	BeginDraw func(session uint64) (timestamp.Timestamp, error)
+	// Short reports whether the shard is short of backends.
+	Short func() bool
 }
 
 // Service is one node's part.
@@ -74,7 +76,7 @@ func (s *Service) Register(mux *link.Mux) {
 // Start serves until ctx ends, which is with the term.
 func (s *Service) Start(ctx context.Context, term Term) error {
 	if s.Shard != 0 {
-		return openDesk(ctx, term.DataDir, newBatcher(ctx, s.askShardZero))
+		return openDesk(ctx, term.DataDir, newBatcher(ctx, s.askShardZero), &lateness{short: term.Short})
 	}
 	source, err := openSource(ctx, term)
 	if err != nil {

@@ -140,6 +140,9 @@ func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 	case shardwire.Failed:
 		return a.explainFailed(c, e)
 	case shardwire.Conflict:
+		if reason == shardwire.DrawMadeWay {
+			return MadeWay(SequenceShard)
+		}
 		restart = conflict(reason)
 		if strings.HasPrefix(reason, "deadlock") {
 			restart.Label = LabelDeadlock
