@@ -37,6 +37,8 @@ The verdict takes 0.3 s, and A's window filled in half of that. So an attempt st
 
 A statement that draws a serial value waits for shard 0 inside its own shard's backend, which the gateway did not see. With shard 0 frozen, 130 such transactions left bystanders nothing for 3 s. A statement that is known to draw now counts as waiting for shard 0. That misses a branch's first statement, of which no answer has said that its backend is scarce, and draws in stored code.
 
+[Those](bugs/serials-keep-backends-without-shard-zero.md) are left to the shard's desk, which sees every draw and knows whether backends are short. After 0.3 s four draws get a pass, and the rest fail while over half of the backends are in use. A new draw behind the four fails at once. The gateway knows the failure by its reason, and waits for shard 0 as above. A plain conflict would not do, since its retries keep their places in the window. When the four give up after 3 s, new arrivals can again hold backends for 0.3 s.
+
 ## Figures
 
 Three shards and one gateway had four cores of a crowded machine. Interactive transfers arrived at 150 a second between shards 0 and 2, and at 200 a second from 0 to 1, for 15 s of a fault on shard 1. "A tenth" stops its primary for 90 ms in each 100. Each figure is one run, and is of the transfers that never touch it.

@@ -1,6 +1,6 @@
 # Inserts of a serial stop a sound shard while shard 0 is silent
 
-**Open.** It costs time, and no answer was wrong.
+It cost time, and no answer was wrong.
 
 **Found by** a model. On three shards of one, it froze shard 0's node for 3.5 s while 130 sessions each sent an autocommit `INSERT` with a `bigserial` column to shard 1.
 
@@ -8,4 +8,6 @@
 
 **Cause.** The backend on shard 1 waits for its value for `draw.Patience`. The gateway has a waiter [make way](../bulkhead.md#sequences) only if it knows that the statement draws, and an earlier answer has said that backends are short. A first statement has had no answer, and stored code only might draw.
 
-**A likely fix.** Shard 1's node knows both. Its desk could fail the draws that have waited 0.3 s while its backends are short, with a failure that names shard 0 as the one to wait for.
+**Fix.** Shard 1's node knows both. Its desk fails the draws that have waited 0.3 s while its backends are short, and the gateway takes that for having made way for shard 0.
+
+**Test.** `TestFirstStatementsThatDrawLeaveBackendsToOthers`.
