@@ -10,6 +10,6 @@
 
 **Cost.** Such a query takes a round trip for each change of shard, and gathers twice at `READ COMMITTED`.
 
-**Still open**, as `some-locks-out-of-order`. A query with a volatile condition, or one that gathers and has a `LIMIT` or a volatile function, still locks on all shards at once. A volatile query cannot be run twice. Listing candidates without the volatile condition would list them anew for each row that fails it. The case with `LIMIT` was not tried.
+**Still open**, as `some-locks-out-of-order`. A query that calls a function which writes or sleeps still locks on all shards at once, since it cannot be run for rows that it may not return. Other volatile conditions, and gathering under a `LIMIT`, are [locked in order now](../locked-joins.md).
 
 **Test.** `TestOrderedLocksOfAQueryThatGathers` and `TestOrderedLocksGatherAgainAfterWaiting` in `test/sql`. `TestOrderedLocksOfAQueryWithAVolatileCondition` shows what is open.

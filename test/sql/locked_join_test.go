@@ -1,8 +1,12 @@
 package sql_test
 
 import (
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 
+	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -18,7 +22,6 @@ func TestAJoinAcrossShardsLocksJustItsRows(t *testing.T) {
 		other.RunEach("SELECT FROM sold WHERE id <> 5 FOR UPDATE NOWAIT", "SELECT FROM paid WHERE sold <> 5 FOR UPDATE NOWAIT")
 		c.Run("ROLLBACK")
 	}
-	c.Fails("0A000", join+" SKIP LOCKED", "SELECT FROM sold JOIN paid ON paid.sold = id AND buyer > length(ref) FOR UPDATE")
 
 	other.Run("BEGIN; UPDATE sold SET state = 1 WHERE buyer = 35")
 	c.Run("BEGIN ISOLATION LEVEL READ COMMITTED")
@@ -30,4 +33,180 @@ func TestAJoinAcrossShardsLocksJustItsRows(t *testing.T) {
 	if testcluster.Check(t, err); got != "35|1" {
 		t.Errorf("after waiting it got %q", got)
 	}
+}
+
+const (
+	shopTables = `CREATE TABLE goods (id int PRIMARY KEY, name text);
+		CREATE TABLE lanes (name text PRIMARY KEY, id int);
+		CREATE TABLE buyers (id int PRIMARY KEY, name text, credits int);
+		CREATE TABLE carts (id int PRIMARY KEY, buyer int, total float8);
+		CREATE TABLE lines (id int PRIMARY KEY, cart int, good int, qty int);
+		CREATE TABLE tasks (id int PRIMARY KEY, lane text, state text, buyer int) PARTITION BY RANGE (id);
+		CREATE TABLE tasks_low PARTITION OF tasks FOR VALUES FROM (0) TO (10);
+		CREATE TABLE tasks_rest PARTITION OF tasks DEFAULT;
+		CREATE TABLE remarks (id int, cart int)`
+	shopPlacement = `SELECT create_reference_table('goods'), create_distributed_table('buyers', 'id'), create_distributed_table('carts', 'buyer'),
+		create_distributed_table('lines', 'cart'), create_distributed_table('tasks', 'id'), create_distributed_table('remarks', 'id')`
+	shopRows = `INSERT INTO goods SELECT g, 'g' || g FROM generate_series(1, 5) g;
+		INSERT INTO lanes SELECT 'lane' || g, g FROM generate_series(0, 2) g;
+		INSERT INTO buyers SELECT g, 'b' || g, g % 2 FROM generate_series(1, 12) g;
+		INSERT INTO carts SELECT g, nullif(g % 13, 0), g / 3.0 FROM generate_series(1, 40) g;
+		INSERT INTO lines SELECT g, g % 40 + 1, g % 5 + 1, g FROM generate_series(1, 80) g;
+		INSERT INTO tasks SELECT g, 'lane' || g % 3, CASE g WHEN 1 THEN 'busy' ELSE 'ready' END, g % 12 + 1 FROM generate_series(1, 200) g;
+		INSERT INTO remarks SELECT g % 6, g % 6 + 3 FROM generate_series(1, 12) g`
+	linesAndCarts = " FROM lines l JOIN carts c ON c.id = l.cart "
+)
+
+// shop makes those tables in a new schema, and returns a way to connect to them.
+func shop(t *testing.T, schema string, dial func() client, placement ...string) func() client {
+	t.Helper()
+	inSchema := func() client {
+		c := dial()
+		c.Run("SET search_path = " + schema)
+		return c
+	}
+	c := inSchema()
+	c.RunEach("CREATE SCHEMA "+schema, shopTables)
+	c.RunEach(append(placement, shopRows)...)
+	return inSchema
+}
+
+func clusterShop(t *testing.T, schema string) func() client {
+	return shop(t, schema, func() client { return connect(t) }, shopPlacement)
+}
+
+// freeRows lists the rows that can be locked, in a strong and a weak mode.
+func (c client) freeRows(query string) string {
+	var free []string
+	for _, table := range []string{"goods", "lanes", "buyers", "carts", "lines", "tasks", "remarks"} {
+		for _, mode := range []string{"UPDATE", "KEY SHARE"} {
+			if strings.Contains(query, table) {
+				free = append(free, table+" "+c.Run("SELECT array_agg(id ORDER BY id) FROM (SELECT id FROM %s FOR %s SKIP LOCKED) free", table, mode))
+			}
+		}
+	}
+	return strings.Join(free, "\n")
+}
+
+func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {
+	dsn := plainpg.Start(t)
+	type side struct{ locker, holder, watcher client }
+	var sides []side
+	for _, dial := range []func() client{clusterShop(t, "locked_joins"), shop(t, "locked_joins", func() client { return client{testcluster.Dial(t, dsn)} })} {
+		sides = append(sides, side{dial(), dial(), dial()})
+	}
+	for _, c := range []struct{ query, held string }{
+		{query: "SELECT l.*, c.*" + linesAndCarts + "WHERE l.id = 3 LIMIT 21 FOR UPDATE"},
+		{query: "SELECT *" + linesAndCarts + "JOIN buyers b ON b.id = c.buyer JOIN goods g ON g.id = l.good WHERE l.id IN (3, 43) ORDER BY 1 LIMIT 21 FOR UPDATE"},
+		{query: "SELECT l.id, b.name" + linesAndCarts + "JOIN buyers b ON b.id = c.buyer ORDER BY c.total DESC, l.id OFFSET 2 LIMIT 3 FOR UPDATE OF b FOR SHARE OF l"},
+		{query: "SELECT c.total" + linesAndCarts + "WHERE l.qty < c.total * 2 ORDER BY l.id FOR NO KEY UPDATE"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 0 FOR UPDATE"},
+		{query: "SELECT l.id" + linesAndCarts + "WHERE l.id < 9 ORDER BY l.id LIMIT NULL OFFSET 6 FOR KEY SHARE"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT -1 FOR UPDATE"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR UPDATE SKIP LOCKED", held: "carts WHERE id IN (3, 4)"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR UPDATE OF c, l SKIP LOCKED", held: "carts WHERE id IN (3, 4)"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR KEY SHARE SKIP LOCKED", held: "lines WHERE id = 2"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR UPDATE NOWAIT", held: "carts WHERE id = 5"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR UPDATE NOWAIT", held: "carts WHERE id = 6"},
+		{query: "SELECT l.id" + linesAndCarts + "ORDER BY l.id LIMIT 4 FOR SHARE OF c SKIP LOCKED FOR UPDATE NOWAIT", held: "carts WHERE id = 5"},
+		{query: "SELECT l.id, c.id FROM lines l LEFT JOIN carts c ON c.id = l.qty WHERE l.id IN (3, 60) ORDER BY 1 LIMIT 5 FOR UPDATE"},
+		{query: "SELECT l.id, c.id FROM lines l LEFT JOIN carts c ON c.id = l.qty WHERE l.id IN (3, 60, 61) ORDER BY 1 LIMIT 2 FOR UPDATE OF l"},
+		{query: "SELECT l.id, c.id FROM lines l LEFT JOIN carts c ON c.id = l.qty WHERE l.id IN (3, 60) AND c.total > 0 LIMIT 5 FOR UPDATE"},
+		{query: "SELECT c.*, l.id FROM (SELECT id, total FROM carts WHERE total > 2 ORDER BY id LIMIT 2) c LEFT JOIN lines l ON l.cart = c.id ORDER BY l.id FOR UPDATE OF c"},
+		{query: "SELECT c.*, l.id FROM (SELECT id, total FROM carts WHERE id = 7 LIMIT 1) c JOIN buyers l ON l.id = c.id FOR UPDATE"},
+		{query: "SELECT a.id, b.id FROM buyers a JOIN buyers b ON b.id = a.id + 1 ORDER BY a.name DESC LIMIT 2 FOR UPDATE"},
+		{query: "SELECT r.id, c.total FROM remarks r JOIN carts c ON c.id = r.cart ORDER BY 1 LIMIT 4 FOR UPDATE"},
+		{query: "SELECT t.id, n.id FROM tasks t JOIN lanes n ON n.name = t.lane ORDER BY t.id LIMIT 2 FOR UPDATE"},
+		{query: "SELECT t.id FROM tasks t JOIN buyers b ON b.id = t.buyer WHERE credits = 0 ORDER BY t.id LIMIT 2 FOR UPDATE OF t SKIP LOCKED", held: "tasks WHERE id < 170"},
+		{query: "SELECT id FROM tasks t WHERE NOT EXISTS (SELECT * FROM tasks k WHERE k.lane = t.lane AND k.state = 'busy') ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED", held: "tasks WHERE id = 3"},
+		{query: "SELECT id, (SELECT max(total) FROM carts WHERE carts.id = tasks.id) FROM tasks WHERE clock_timestamp() > '2020-01-01' AND random() < 2 ORDER BY id LIMIT 2 FOR UPDATE"},
+		{query: "WITH rich AS MATERIALIZED (SELECT id FROM buyers WHERE credits = 1) SELECT t.id FROM tasks t JOIN rich ON rich.id = buyer WHERE t.id IN (TABLE rich) OR t.id > 20 ORDER BY 1 LIMIT 2 FOR UPDATE"},
+		{query: `WITH done AS (UPDATE tasks SET state = 'busy' WHERE id IN (SELECT t.id FROM tasks t JOIN buyers b ON b.id = t.buyer WHERE credits = 1
+			ORDER BY t.id LIMIT 3 FOR UPDATE OF t SKIP LOCKED) RETURNING id, state) SELECT * FROM done ORDER BY id`, held: "tasks WHERE id = 4"},
+	} {
+		for _, begin := range []string{readCommitted, "BEGIN ISOLATION LEVEL REPEATABLE READ"} {
+			var seen []string
+			for _, s := range sides {
+				if s.holder.Run("BEGIN"); c.held != "" {
+					s.holder.Run("SELECT FROM " + c.held + " FOR UPDATE")
+				}
+				s.locker.Run(begin)
+				answer := s.locker.try(c.query)
+				s.holder.Run("ROLLBACK")
+				if s.locker.PgConn().TxStatus() == 'T' {
+					answer += "\n" + s.watcher.freeRows(c.query)
+					s.locker.RunEach("EXPLAIN "+c.query, "EXPLAIN ANALYZE "+c.query)
+				}
+				s.locker.Run("ROLLBACK")
+				seen = append(seen, answer)
+			}
+			if seen[0] != seen[1] {
+				t.Errorf("%s; %s\ngot:  %s\nwant: %s", begin, c.query, seen[0], seen[1])
+			}
+		}
+	}
+}
+
+func TestALockedJoinChecksChangedRowsAgain(t *testing.T) {
+	dial := clusterShop(t, "rechecked_joins")
+	locker, writer := dial(), dial()
+	const first = "SELECT l.id, l.qty, c.buyer" + linesAndCarts + "WHERE c.total > 0 ORDER BY l.id LIMIT 2 FOR "
+	for _, c := range []struct{ write, mode, want string }{
+		{"UPDATE lines SET qty = 9 WHERE id = 2", "UPDATE", "1|1|2; 2|9|3"},
+		{"UPDATE carts SET total = 0 WHERE id = 2", "UPDATE", "2|9|3; 3|3|4"},
+		{"DELETE FROM lines WHERE id = 2", "SHARE", "3|3|4; 4|4|5"},
+		{"UPDATE lines SET id = 0 WHERE id = 3", "KEY SHARE", "0|3|4; 4|4|5"},
+	} {
+		writer.Run("BEGIN; " + c.write)
+		locker.Run(readCommitted)
+		answer := locker.start(first + c.mode)
+		writer.Run("COMMIT")
+		if got := <-answer; got != c.want {
+			t.Errorf("after %s it got %s", c.write, got)
+		}
+		locker.Run("COMMIT")
+	}
+	writer.Run("BEGIN; UPDATE carts SET total = 1 WHERE id = 5")
+	locker.Run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(total) FROM carts")
+	answer := locker.start(first + "UPDATE")
+	writer.Run("COMMIT")
+	if got := <-answer; got != "40001" {
+		t.Errorf("at REPEATABLE READ it got %s", got)
+	}
+}
+
+func TestALockedJoinLeavesOutRowsThatPoliciesKeepFromLocks(t *testing.T) {
+	c := clusterShop(t, "guarded_joins")()
+	c.RunEach("CREATE ROLE join_locker", "GRANT join_locker TO CURRENT_USER", "GRANT USAGE ON SCHEMA guarded_joins TO join_locker",
+		"GRANT SELECT ON lines, carts, buyers TO join_locker", "GRANT UPDATE ON lines, carts TO join_locker", "ALTER TABLE carts ENABLE ROW LEVEL SECURITY",
+		"CREATE POLICY seen ON carts FOR SELECT USING (true)", "CREATE POLICY own ON carts FOR UPDATE USING (buyer = 7)", "SET ROLE join_locker")
+	for _, begin := range []string{readCommitted, "BEGIN"} {
+		c.Want("6; 19; 32", "%s; SELECT l.id%sORDER BY l.id LIMIT 3 FOR UPDATE", begin, linesAndCarts)
+		c.Run("COMMIT")
+	}
+	c.Fails("42501", "SELECT FROM lines l JOIN buyers b ON b.id = l.qty WHERE l.id = -1 ORDER BY l.id LIMIT 1 FOR UPDATE OF b")
+}
+
+// Each worker adds to both rows what it has read of them, so a stale or unlocked row loses a count.
+func TestLockedJoinsLoseNoUpdate(t *testing.T) {
+	const workers, rounds = 4, 15
+	dial := clusterShop(t, "contested_joins")
+	var running sync.WaitGroup
+	for range workers {
+		c := dial()
+		running.Go(func() {
+			for range rounds {
+				var qty, credits int
+				answer := c.try(readCommitted + "; SELECT l.qty, b.credits" + linesAndCarts + "JOIN buyers b ON b.id = c.buyer WHERE l.id = 3 LIMIT 21 FOR UPDATE")
+				if _, err := fmt.Sscanf(answer, "%d|%d", &qty, &credits); err != nil {
+					t.Errorf("the lock gave %s", answer)
+				}
+				if answer := c.try(fmt.Sprintf("UPDATE lines SET qty = %d WHERE id = 3; UPDATE buyers SET credits = %d WHERE id = 4; COMMIT", qty+1, credits+1)); answer != "COMMIT" {
+					t.Errorf("the updates gave %s", answer)
+				}
+			}
+		})
+	}
+	running.Wait()
+	dial().Want(fmt.Sprint(3+workers*rounds, "|", workers*rounds), "SELECT qty, credits FROM lines, buyers WHERE lines.id = 3 AND buyers.id = 4")
 }

@@ -57,6 +57,8 @@ func TestOrderedLocksOfAQueryThatGathers(t *testing.T) {
 		"SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k FOR UPDATE",
 		"SELECT k FROM lined JOIN chosen USING (k) ORDER BY chosen.k FOR UPDATE OF lined",
 		"SELECT k FROM lined WHERE k IN (SELECT next FROM lined) AND k <= (SELECT max(k) FROM chosen) ORDER BY k FOR UPDATE",
+		"SELECT k FROM lined WHERE k IN (TABLE chosen) ORDER BY k LIMIT 20 FOR UPDATE",
+		"SELECT k FROM lined WHERE k > 0 AND random() < 2 ORDER BY k FOR UPDATE",
 		"WITH picked AS (TABLE chosen) SELECT k FROM lined WHERE k IN (TABLE picked) ORDER BY k FOR UPDATE",
 		"WITH own AS (SELECT k FROM lined WHERE k > 0) SELECT k FROM lined JOIN own USING (k) ORDER BY k FOR UPDATE",
 		"WITH own AS (SELECT k FROM lined WHERE k > 0) SELECT k FROM lined JOIN own USING (k) WHERE k IN (TABLE own) ORDER BY k FOR UPDATE",
@@ -90,7 +92,7 @@ func TestOrderedLocksOfAQueryWithAVolatileCondition(t *testing.T) {
 	holder.Run("BEGIN; SELECT FROM drawn_lots WHERE k = 1 FOR UPDATE")
 	c.Run(readCommitted)
 	id := c.ID()
-	locked := c.Start("SELECT k FROM drawn_lots WHERE random() < 2 ORDER BY k FOR UPDATE")
+	locked := c.Start("SELECT k FROM drawn_lots WHERE pg_sleep(0) IS NOT NULL ORDER BY k FOR UPDATE")
 	watcher.AwaitBlocked(id)
 	ahead := false
 	for end := time.Now().Add(20 * time.Second); !ahead && time.Now().Before(end); {

@@ -34,6 +34,8 @@ func stageOf(s physical.Stage) stage {
 		return gather{s}
 	case *physical.Claim:
 		return claim{s}
+	case *physical.JoinLock:
+		return joinLock{s}
 	}
 	panic(fmt.Sprintf("no stage runs %T", s))
 }

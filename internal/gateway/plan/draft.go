@@ -40,10 +40,22 @@ func (d *draft) makeClaim(c *physical.Claim) {
 	d.stages = []physical.Stage{c}
 }
 
+// makeJoinLock gives l the last steps: its List, and one for each table.
+func (d *draft) makeJoinLock(l *physical.JoinLock) {
+	n := len(d.steps) - len(l.Tables) - 1
+	l.List, d.stages = d.steps[n], slices.Clone(d.stages[:n])
+	for i, stage := range d.stages {
+		g := *stage.(*physical.Gather)
+		g.Groups, d.stages[i] = nil, &g // no other Program can take over while it repeats them
+	}
+	d.stages = append(d.stages, l)
+}
+
+// hasClaim reports whether some stage repeats steps until it has locked its rows.
 func (d *draft) hasClaim() bool {
 	return slices.ContainsFunc(d.stages, func(s physical.Stage) bool {
-		_, ok := s.(*physical.Claim)
-		return ok
+		_, once := s.(*physical.Gather)
+		return !once
 	})
 }
 

@@ -254,18 +254,20 @@ func (b *builder) skipItems(q *scope.Query) {
 // replaceTable puts in a table's place the rows and columns that the statement needs of it.
 func (b *builder) replaceTable(p place, table *scope.Source) error {
 	bound, name := p.bound, table.Table.Relname
-	if table.System != nil {
+	if table.System != nil && !b.passesVersions(bound, table) {
 		return sqlerr.Unsupported("Join on the shard key.", "the system column %s of %s cannot be passed between shards", table.System[0], name)
+	}
+	if table.Locked {
+		return sqlerr.Unsupported("Lock tables by their own names, and not through a view or subquery, or join on the shard key.",
+			"cannot lock rows of %s, which are on other shards than the rows that they are joined with", name)
 	}
 	defer b.guessFew(b.draft)
 	rows := b.rowsOf(bound, table)
-	b.dropRepeats(bound, table, rows)
-	if !table.Locked {
-		rows.WhereClause = tree.And(rows.WhereClause, b.newNarrower(bound, table).match())
-	} else if !b.lockJoined(bound, table, rows) {
-		return sqlerr.Unsupported("Name the one table to lock with FOR UPDATE OF, or join on the shard key.",
-			"cannot lock rows of %s, which are on other shards than the rows that they are joined with", name)
+	for _, column := range table.System {
+		rows.TargetList = append(rows.TargetList, tree.Target("", tree.Ref(table.Name, column)))
 	}
+	b.dropRepeats(bound, table, rows)
+	rows.WhereClause = tree.And(rows.WhereClause, b.newNarrower(bound, table).match())
 	f := fragment{node: tree.Node(rows), scattered: table.Kind() != catalog.Plain && table.Kind() != catalog.Reference}
 	f.step.Route = b.routeTo(bound, table)
 	if err := b.supplyMatches(f); err != nil {

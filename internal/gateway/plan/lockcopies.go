@@ -91,8 +91,34 @@ type copyLock struct {
 	after int
 }
 
-// lockCopies runs a query with the names of the reference rows that it locks as further columns, and then locks those on all shards.
+// mayStartAfresh reports whether each step that only locks can have a snapshot of its own, and so wait for as long as it must.
+func (b *builder) mayStartAfresh() bool { return len(b.steps) == 0 && b.caller.ReadsCommitted }
+
+// lockCopies is lockCopiesAfter for a query that takes its own locks. That would lock the copy beside its rows first, so it queues on shard 0 beforehand.
 func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error) {
+	s, afresh := bound.Root.Select, last && b.mayStartAfresh()
+	distributed := slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool { return t.Key() != nil })
+	skips := tree.Any(s, func(n *pg.Node) bool { return n.GetLockingClause().GetWaitPolicy() == pg.LockWaitPolicy_LockWaitSkip })
+	if last && distributed && !skips && b.traits(s).movable() {
+		look, err := b.bind(tree.Clone(tree.Node(s)))
+		if err != nil {
+			return fragment{}, err
+		}
+		locks, _ := b.addRowNames(look.Root)
+		look.Root.Select.LockingClause = nil
+		found, err := b.gather(look.Root.Node())
+		if err == nil {
+			err = b.emitLocks(locks, found, physical.Step{Route: physical.Route{First: true}, Conduct: physical.Conduct{Afresh: afresh}}, b.caller.ReadsCommitted)
+		}
+		if err != nil {
+			return fragment{}, err
+		}
+	}
+	return b.lockCopiesAfter(bound, afresh, b.planRows)
+}
+
+// lockCopiesAfter runs a query with the names of the reference rows that it locks as further columns, and then locks those on all shards.
+func (b *builder) lockCopiesAfter(bound *scope.Statement, afresh bool, plan func(node *pg.Node, last bool) (fragment, error)) (fragment, error) {
 	s := bound.Root.Select
 	for _, t := range bound.Root.Sources {
 		unread := func(name string) bool { return !t.Fields[t.Relation.ColumnIndex(name)].Column.Used }
@@ -101,24 +127,8 @@ func (b *builder) lockCopies(bound *scope.Statement, last bool) (fragment, error
 		}
 	}
 	locks, hidden := b.addRowNames(bound.Root)
-	// Each step that only locks can have a snapshot of its own, and so wait for as long as it must.
-	afresh := last && len(b.steps) == 0 && b.caller.ReadsCommitted
-	distributed := slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool { return t.Key() != nil })
-	skips := tree.Any(s, func(n *pg.Node) bool { return n.GetLockingClause().GetWaitPolicy() == pg.LockWaitPolicy_LockWaitSkip })
-	if last && distributed && !skips && b.traits(s).movable() {
-		// The query would lock the copy that is beside its rows first.
-		look := tree.Clone(s)
-		look.LockingClause = nil
-		found, err := b.gather(tree.Node(look))
-		if err == nil {
-			err = b.emitLocks(locks, found, physical.Step{Route: physical.Route{First: true}, Conduct: physical.Conduct{Afresh: afresh}}, b.caller.ReadsCommitted)
-		}
-		if err != nil {
-			return fragment{}, err
-		}
-	}
 	start := len(b.steps)
-	f, err := b.planRows(tree.Node(s), false)
+	f, err := plan(tree.Node(s), false)
 	if err != nil {
 		return f, err
 	}
@@ -137,17 +147,12 @@ func (b *builder) addRowNames(q *scope.Query) (locks []copyLock, added int) {
 		if !b.locksCopies(t) {
 			continue
 		}
-		lock := copyLock{table: tree.Clone(t.Table)}
+		lock := copyLock{table: tree.Clone(t.Table), clauses: locksOf(t)}
 		lock.table.Alias = nil
-		for _, n := range q.Select.LockingClause {
-			clause := tree.Clone(n).GetLockingClause()
-			if clause.LockedRels != nil && !slices.ContainsFunc(clause.LockedRels, func(n *pg.Node) bool { return n.GetRangeVar().Relname == t.Name }) {
-				continue
-			}
-			if clause.LockedRels = nil; clause.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip {
+		for _, n := range lock.clauses {
+			if clause := n.GetLockingClause(); clause.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip {
 				clause.WaitPolicy = pg.LockWaitPolicy_LockWaitBlock // the row has been chosen
 			}
-			lock.clauses = append(lock.clauses, &pg.Node{Node: &pg.Node_LockingClause{LockingClause: clause}})
 		}
 		for _, name := range rowName(t.Relation) {
 			added++

@@ -72,14 +72,7 @@ func (b *builder) planSelect(node *pg.Node, last bool) (fragment, error) {
 	if node.GetSelectStmt().LockingClause == nil {
 		return b.planRows(node, last)
 	}
-	bound, err := b.bind(node)
-	if err != nil {
-		return fragment{}, err
-	}
-	if slices.ContainsFunc(bound.Root.Sources, func(t *scope.Source) bool { return b.locksCopies(t) && t.Relation != b.rewriting }) {
-		return b.lockCopies(bound, last)
-	}
-	return b.planRows(node, last)
+	return b.planLocks(node, last)
 }
 
 // planRows tries the strategies in order of how much work they leave on the shards.
@@ -271,6 +264,7 @@ func (t *tail) widenLimit() (limit, offset *physical.Value, counted bool) {
 	s := t.bound.Root.Select
 	limit, offset, counted = t.rowCounts(s)
 	switch {
+	case t.countsCandidates(s.LimitCount):
 	case limit == nil || !counted:
 		s.LimitCount, s.LimitOption = nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	case offset != nil:

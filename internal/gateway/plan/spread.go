@@ -142,6 +142,8 @@ type builder struct {
 	replaced []string
 	// leading, unless nil, is the table of which only the first rows have been gathered.
 	leading *scope.Source
+	// listing says that the query being planned is the List of a JoinLock.
+	listing bool
 	// reachedFar says that some attempt has used what the Modest Method would not.
 	reachedFar bool
 	// failure is why an estimate could not be had.

@@ -33,7 +33,7 @@ const (
 	BackendPID
 	// Setting is the value, as text, of the setting that View names, which backends are not given.
 	Setting
-	// Candidates is how many rows a Claim looks at, as a bigint.
+	// Candidates is how many rows a Claim looks at, or how many more a JoinLock does, as a bigint.
 	Candidates
 	// Sample is a NULL of Type.
 	Sample

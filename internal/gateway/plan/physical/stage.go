@@ -1,10 +1,14 @@
 package physical
 
-// Stage is a *Gather or a *Claim. Its steps' rows are kept in text format.
+// Stage is a *Gather, a *Claim or a *JoinLock. Its steps' rows are kept in text format.
 type Stage interface{ stage() }
 
-func (*Gather) stage() {}
-func (*Claim) stage()  {}
+func (*Gather) stage()   {}
+func (*Claim) stage()    {}
+func (*JoinLock) stage() {}
+
+// SpareCandidates is how many rows are listed beyond those that are to be locked, since others may hold some.
+const SpareCandidates = 32
 
 // Gather runs a step to its end.
 type Gather struct {
@@ -35,4 +39,32 @@ type Claim struct {
 	InOrder bool
 	// OneList says that the rows must all come from one list: the order decides which are returned, or a later list could have a locked row under a new name.
 	OneList bool
+}
+
+// JoinLock locks the rows of a query that has run without its locks, table by table. All earlier stages are Gathers.
+// If a row has changed, or too few can be locked, they run again and so does the List.
+type JoinLock struct {
+	// Inputs are the Program's first steps, whose rows the rest of the statement may read too.
+	Inputs []*Step
+	// List gives the query's rows in order, with further columns. Under a Limit it gives SpareCandidates and Candidates more than are needed.
+	List   *Step
+	Tables []TableLock
+	// Position is a column of the List in which the executor numbers the rows that it hands to a TableLock.
+	Position int
+
+	Limit, Offset *Value
+	// InOrder is as in a Claim.
+	InOrder bool
+}
+
+// TableLock locks one table's part of some listed rows.
+type TableLock struct {
+	// Step returns the Position of each row that it has locked, and whether that has the listed version.
+	Step *Step
+	// Deal is its Dispatch, or nil if shard 0 has the table.
+	Deal *Deal
+	// Name and Version are columns of the List, which together tell a version of a row from all others.
+	Name, Version []int
+	// Skips says that locked rows are skipped, and SharesKey that the lock is FOR KEY SHARE.
+	Skips, SharesKey bool
 }

@@ -270,3 +270,8 @@ func (b *binder) starred(f *frame, star *pg.ColumnRef) []*Source {
 	}
 	return nil
 }
+
+// UsedWhole reports whether some of the source's columns may be used without being named.
+func (s *Source) UsedWhole() bool {
+	return slices.ContainsFunc(s.Fields, func(f Field) bool { return f.Column.inRow })
+}
