@@ -2,6 +2,7 @@ package catalog
 
 import (
 	_ "embed"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -9,7 +10,8 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
-// classList classes every function of PostgreSQL 15 to 18, and every compiled one of their trusted extensions. A line has
+// classList classes every function of PostgreSQL 15 to 18, and every compiled one of their trusted extensions.
+// It also has those of PostGIS that are not immutable and yet can run anywhere. A line has
 //
 //	[extension:]name[/arguments] traits class
 //
@@ -78,8 +80,8 @@ var SlotFunctions = []string{"pg_create_logical_replication_slot", "pg_drop_repl
 // unlisted is the class of a name that is neither listed nor a user's. Shard 0 runs it, or says that there is no such function.
 var unlisted = class{reach: ShardZero, Effects: Effects{Varies: true, Traces: true, Unbounded: true}}
 
-// foreign is the class of a user's compiled function that is not listed.
-var foreign = class{alone: true, Effects: anything, why: "is compiled code of which nothing is known", hint: "Use SQL or PL/pgSQL."}
+// foreign is the class of a compiled function that is neither listed nor immutable.
+var foreign = class{alone: true, Effects: anything, why: "is compiled code that is not immutable, and so may use or change any shard's state", hint: "Use SQL or PL/pgSQL."}
 
 // apply gives a function its class. Spread says that shards other than 0 have rows.
 func (k class) apply(f *Function, spread bool) *Function {
@@ -120,16 +122,43 @@ var Listing = sync.OnceValue(func() (all []Listed) {
 	return all
 })
 
-// extensionClasses goes by name alone, since only a trusted extension can make a compiled function.
-var extensionClasses = sync.OnceValue(func() map[string]class {
-	all := map[string]class{}
+// extensionClasses has each listed function under its extension's name and its own, and under its own alone, as earlier releases described it.
+var extensionClasses = sync.OnceValue(func() map[[2]string]class {
+	all := map[[2]string]class{}
 	for _, l := range Listing() {
 		if l.Extension != "" {
-			all[l.Name] = classes[l.Class]
+			all[[2]string{l.Extension, l.Name}], all[[2]string{"", l.Name}] = classes[l.Class], classes[l.Class]
 		}
 	}
 	return all
 })
+
+// compiledClass returns the class of a user's function that has no source. One that is not listed is taken at its word only
+// if it says that it is immutable, as PostgreSQL does for an index. A stable one may read any table, unseen.
+func (f *Function) compiledClass() (k class, known bool) {
+	if k, listed := extensionClasses()[[2]string{f.Extension, f.Name}]; listed {
+		return k, true
+	}
+	if f.Volatility == Immutable {
+		return classes["pure"], true
+	}
+	return foreign, false
+}
+
+// Types by which PostgreSQL marks the functions that it calls itself.
+const (
+	cstringOID  = 2275
+	internalOID = 2281
+)
+
+// TakesState reports whether only PostgreSQL can give the function its arguments. The planner or an index calls it then, or an aggregate that counts it as its own.
+func (f *Function) TakesState() bool { return slices.Contains(f.Types, internalOID) }
+
+// RunsUnknownCodeUnseen reports whether it is compiled code of which nothing is known, and runs where no statement names it: behind an operator or cast, or for a type's text.
+func (f *Function) RunsUnknownCodeUnseen() bool {
+	_, known := f.compiledClass()
+	return f.Source == "" && !known && !f.TakesState() && (f.Implicit || f.Result == cstringOID || slices.Contains(f.Types, cstringOID))
+}
 
 var (
 	builtinsAlone  = sync.OnceValue(func() map[string][]*Function { return listBuiltins(false) })

@@ -82,6 +82,8 @@ type Function struct {
 	KeyArgument int
 	// Language and Source are the function's code. Source is empty for a compiled function, and calls the steps of an aggregate.
 	Language, Source string
+	// Extension is the one that a compiled function belongs to.
+	Extension string
 	// BodyLength is how much of Source is a body that PostgreSQL keeps as text.
 	BodyLength int
 	// Implicit says that an operator, cast, aggregate or domain calls it, so that no statement names it.

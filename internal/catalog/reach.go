@@ -64,10 +64,7 @@ func (c *Catalog) deriveReach() {
 			c.deriveBody(f)
 			continue
 		}
-		class, listed := extensionClasses()[f.Name]
-		if !listed && f.Language != "internal" { // CREATE TYPE makes such functions, to construct ranges
-			class = foreign
-		}
+		class, _ := f.compiledClass()
 		class.apply(f, c.spread)
 	}
 	for changed := true; changed; {

@@ -43,6 +43,8 @@ type Config struct {
 	// Settings are further PostgreSQL settings, each "name=value". Those that
 	// could weaken durability or failover are refused.
 	Settings []string
+	// Extensions are allowed beside those that PostgreSQL trusts.
+	Extensions []string
 	// MaxBackends bounds the backends that serve clients. The default is 128.
 	MaxBackends int
 	// Retention is how long transaction outcomes are kept. Zero means the default.

@@ -175,7 +175,8 @@ BEGIN
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
     'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),
-    'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1'),
+    'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1' AND NOT (c.relkind = 'v' AND pg_get_ruledef(oid) LIKE '% DO INSTEAD NOTHING;'
+      AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, target, 'e')))), -- as on PostGIS's geometry_columns
     'ColumnGrants', EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attacl IS NOT NULL),
     'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint)
       -- A policy always depends on its own table, but only reads it if a subquery names it.
@@ -220,11 +221,13 @@ BEGIN
     'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),
     'Owner', proowner::bigint, 'Definer', nullif(prosecdef, false), 'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
+    'Extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+      WHERE (classid, objid, deptype) = ('pg_proc'::regclass, target, 'e') AND lanname IN ('c', 'internal')),
     'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
       WHEN prokind = 'a' THEN (SELECT concat('SELECT ', string_agg(format('%s.%I(%s)', s.pronamespace::regnamespace, s.proname,
           array_to_string(array_fill('NULL'::text, ARRAY[s.pronargs]), ', ')), ', '))
         FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)
-        WHERE aggfnoid = target AND 'internal'::regtype <> ALL (s.proargtypes))
+        WHERE aggfnoid = target AND ('internal'::regtype <> ALL (s.proargtypes) OR s.oid >= 16384 AND s.provolatile <> 'i'))
       WHEN lanname NOT IN ('c', 'internal')
       THEN concat_ws(E'\n; SELECT ', coalesce(pg_get_function_sqlbody(target), nullif(prosrc, ''), ' '), pg_get_expr(proargdefaults, 0)) END))
   FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
@@ -253,7 +256,7 @@ BEGIN
   FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = target);
 END $$;
 
--- Extensions' compiled operators and casts are left out. All of them are pure, and a test holds them to that.
+-- Extensions' compiled operators and casts are left out. They are immutable, or listed as pure, or else DDL has refused them.
 CREATE FUNCTION sluice.describe_hooks() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (WITH calls AS NOT MATERIALIZED (

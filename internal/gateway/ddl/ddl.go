@@ -165,6 +165,11 @@ func (c *change) run() error {
 	if c.isOfPartitioned(c.partitionedKey()) {
 		return c.runGuarded(single, c.addPartitionedPendingKey)
 	}
+	if i, err := installationOf(c.Tree); err != nil {
+		return err
+	} else if i != nil {
+		return c.runGuarded(single, func() error { return c.install(i) })
+	}
 	if concernsLargeObject(c.Tree) {
 		return c.runGuarded(single, c.onFirstAlone)
 	}

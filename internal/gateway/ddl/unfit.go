@@ -40,7 +40,9 @@ func unfitFunctions(cat *catalog.Catalog) (found []unfit) {
 		if f.Implicit && f.Sets != nil {
 			found = append(found, unfit{f.OID, "function " + f.Name + called + "cannot change a setting", "Call the function by its name."})
 		}
-		if spread && f.Implicit && (f.Reach != catalog.Anywhere || f.Calls) {
+		if f.RunsUnknownCodeUnseen() {
+			found = append(found, unfit{f.OID, "function " + f.Name + " is compiled code that is not immutable, and runs where no statement names it", "Do without its extension."})
+		} else if spread && f.Implicit && !f.TakesState() && (f.Reach != catalog.Anywhere || f.Calls) {
 			found = append(found, unfit{f.OID, "function " + f.Name + called + "must be able to run on any shard", "Let it read reference tables only."})
 		}
 	}

@@ -189,6 +189,9 @@ func (s *Server) base() map[string]string {
 	}
 	maps.Copy(all, withSessionDefaults(s.settings))
 	maps.Copy(all, fixed)
+	if s.Extensions != nil {
+		all[allowedExtensions] = strings.Join(s.Extensions, ",")
+	}
 	// A running server cannot load the libraries of a package that has replaced its own.
 	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,dblink,pageinspect,"+all["shared_preload_libraries"], ",")
 	return all

@@ -98,6 +98,8 @@ type Options struct {
 	Database string
 	// Settings are the operator's, each "name=value".
 	Settings []string
+	// Extensions are those that clients may create although PostgreSQL does not trust them.
+	Extensions []string
 	// CatchesUp, if set, reports whether another member's node is at work on that, so that its WAL must be kept.
 	CatchesUp func(member int) bool
 	// Hears, if set, reports whether another member's node is there.
@@ -155,7 +157,7 @@ func Open(ctx context.Context, options Options) (*Server, error) {
 	if s.dir, err = s.root.Open("."); err != nil {
 		return nil, errors.Join(err, s.root.Close())
 	}
-	for _, step := range []func(context.Context) error{s.endLeftovers, s.claim, s.checkVersion, s.checkSettings, s.openPort} {
+	for _, step := range []func(context.Context) error{s.endLeftovers, s.claim, s.checkVersion, s.checkSettings, s.checkExtensions, s.openPort} {
 		if err := step(ctx); err != nil {
 			s.Close()
 			return nil, err

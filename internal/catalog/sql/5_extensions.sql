@@ -1,0 +1,68 @@
+-- Extensions that PostgreSQL does not trust. One that the operator allows is installed as a trusted one
+-- would be: its script runs as the superuser, and the extension then belongs to the role that asked.
+
+-- Those that CREATE EXTENSION or an update would have to install, and that take a superuser. An empty version is the default one.
+CREATE FUNCTION sluice.untrusted_extensions(extension text, wanted text, updating boolean) RETURNS SETOF name LANGUAGE sql STABLE
+  SET search_path = pg_catalog, pg_temp AS $$
+  WITH RECURSIVE versions AS MATERIALIZED (
+    SELECT v.name, superuser AND NOT trusted AS untrusted, requires FROM pg_available_extension_versions v JOIN pg_available_extensions e USING (name)
+    WHERE version = coalesce(CASE WHEN v.name = extension THEN nullif(wanted, '') END, default_version)
+      AND (installed_version IS NOT NULL) = (updating AND v.name = extension)
+  ), needed AS (
+    SELECT * FROM versions WHERE name = extension UNION SELECT v.* FROM needed JOIN versions v ON v.name = ANY (needed.requires)
+  ) SELECT name FROM needed WHERE untrusted ORDER BY name <> extension, name;
+$$;
+
+-- Action is create, cascade or update. A session could give the setting any value, so the list comes from the file.
+CREATE FUNCTION sluice.install_extension(extension text, wanted text, action text, schema text, path_schema text, token bytea)
+RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  actor CONSTANT name := sluice.actor();
+  extensions CONSTANT oid[] := ARRAY(SELECT oid FROM pg_extension);
+  tables CONSTANT oid[] := ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r');
+  triggers CONSTANT oid[] := ARRAY(SELECT oid FROM pg_event_trigger);
+  barred name;
+  made regclass;
+  filled boolean;
+BEGIN
+  PERFORM sluice.authorize(token);
+  SELECT min(e) INTO barred FROM sluice.untrusted_extensions(extension, wanted, action = 'update') e
+  WHERE NOT EXISTS (SELECT FROM pg_file_settings WHERE name = 'sluice_extensions.allowed' AND e = ANY (string_to_array(setting, ',')));
+  IF barred IS NOT NULL THEN
+    RAISE insufficient_privilege USING MESSAGE = format('permission denied to %s extension "%s"', replace(action, 'cascade', 'create'), barred),
+      DETAIL = format('PostgreSQL does not trust it, and shard %s does not allow it.', sluice.own_shard()),
+      HINT = format('Start all shard nodes with --extension %s.', barred);
+  ELSIF action = 'update' AND NOT EXISTS (SELECT FROM pg_extension WHERE extname = extension AND pg_has_role(actor, extowner, 'USAGE')) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('must be owner of extension %s', extension);
+  ELSIF NOT has_database_privilege(actor, current_database(), 'CREATE') THEN
+    RAISE insufficient_privilege USING MESSAGE = format('permission denied to %s extension "%s"', replace(action, 'cascade', 'create'), extension),
+      HINT = 'Must have CREATE privilege on current database.';
+  END IF;
+  PERFORM sluice.refuse(format('extension %s cannot be put in the schema %s', extension, s), 'Name another schema.')
+    FROM coalesce(nullif(schema, ''), path_schema) s WHERE action <> 'update' AND (s IN ('sluice', 'information_schema') OR s ^@ 'pg_');
+
+  -- PostgreSQL installs into the first schema of the path, unless the extension or the statement names one.
+  PERFORM set_config('search_path', CASE WHEN path_schema <> '' THEN quote_ident(path_schema) ELSE '' END, true);
+  EXECUTE CASE WHEN action OPERATOR(pg_catalog.=) 'update'
+    THEN pg_catalog.format('ALTER EXTENSION %I UPDATE %s', extension, CASE WHEN wanted OPERATOR(pg_catalog.<>) '' THEN pg_catalog.format('TO %L', wanted) END)
+    ELSE pg_catalog.format('CREATE EXTENSION %I %s %s %s', extension,
+      CASE WHEN schema OPERATOR(pg_catalog.<>) '' THEN pg_catalog.format('SCHEMA %I', schema) END,
+      CASE WHEN wanted OPERATOR(pg_catalog.<>) '' THEN pg_catalog.format('VERSION %L', wanted) END,
+      CASE WHEN action OPERATOR(pg_catalog.=) 'cascade' THEN 'CASCADE' END) END;
+  SET LOCAL search_path = pg_catalog, pg_temp;
+
+  PERFORM sluice.refuse(format('extension %s has the event trigger %s, which would fire once on each shard', extension, evtname), 'Do without it.')
+    FROM pg_event_trigger WHERE oid <> ALL (triggers);
+  -- There is no ALTER EXTENSION ... OWNER.
+  WITH given AS (UPDATE pg_extension SET extowner = (SELECT oid FROM pg_roles WHERE rolname = actor) WHERE oid <> ALL (extensions) RETURNING tableoid, oid, extowner)
+  INSERT INTO pg_shdepend SELECT (SELECT oid FROM pg_database WHERE datname = current_database()), tableoid, oid, 0, 'pg_authid'::regclass, extowner, 'o' FROM given;
+  FOR made IN SELECT oid FROM pg_class WHERE relkind = 'r' AND oid <> ALL (tables) LOOP
+    -- Compiled functions read such a table wherever they run, as PostGIS's do spatial_ref_sys.
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', made) INTO filled;
+    PERFORM sluice.put_label('pg_class', made, 0, 'reference') WHERE filled;
+    -- A dump has the rows of these, and there is no superuser to restore them.
+    IF EXISTS (SELECT FROM pg_extension WHERE made = ANY (extconfig)) THEN
+      EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO %I', made, actor);
+    END IF;
+  END LOOP;
+END $$;

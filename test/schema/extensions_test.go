@@ -1,0 +1,49 @@
+package schema_test
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestAllowedExtensions(t *testing.T) {
+	flags := []string{"--extension=earthdistance", "--extension=bloom", "--extension=pgstattuple", "--extension=moddatetime"}
+	own := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, ShardFlags: flags})
+	c := own.Session(t, 0)
+	c.RunEach("CREATE TABLE towns (id int PRIMARY KEY, north float8, east float8); SELECT create_distributed_table('towns', 'id')",
+		"INSERT INTO towns SELECT g, 50 + g / 10.0, g / 10.0 FROM generate_series(1, 30) g", "CREATE ROLE visitor; GRANT visitor TO CURRENT_USER")
+
+	c.Fails("42501", "CREATE EXTENSION dblink", "SET sluice_extensions.allowed = 'dblink'; CREATE EXTENSION dblink", "SET LOCAL ROLE visitor; CREATE EXTENSION bloom")
+	c.Fails("42704", "CREATE EXTENSION earthdistance")
+	c.Fails("3F000", "CREATE EXTENSION bloom SCHEMA nowhere")
+	c.Fails("0A000", "CREATE EXTENSION bloom SCHEMA pg_catalog")
+	c.Run("BEGIN; CREATE EXTENSION bloom; ROLLBACK")
+	c.Want("CREATE EXTENSION", "CREATE EXTENSION earthdistance CASCADE")
+	c.Fails("42710", "CREATE EXTENSION earthdistance")
+	c.RunEach("CREATE EXTENSION IF NOT EXISTS earthdistance", "COMMENT ON EXTENSION earthdistance IS 'ours'", "CREATE EXTENSION bloom",
+		"CREATE INDEX ON towns USING gist (ll_to_earth(north, east))", "CREATE INDEX ON towns USING bloom (id)")
+	c.Want("12; 13; 11", "SELECT id FROM towns ORDER BY point(east, north) <@> point(1.22, 51.22) LIMIT 3")
+	c.Want("29", "SELECT count(*) FROM towns a JOIN towns b ON a.id < b.id AND earth_distance(ll_to_earth(a.north, a.east), ll_to_earth(b.north, b.east)) < 20000")
+
+	// It would tell of one shard's pages.
+	c.RunEach("CREATE SCHEMA tools", "CREATE EXTENSION pgstattuple SCHEMA tools VERSION '1.4'")
+	c.Fails("42501", "SET LOCAL ROLE visitor; ALTER EXTENSION pgstattuple UPDATE")
+	c.Want("ALTER EXTENSION", "ALTER EXTENSION pgstattuple UPDATE")
+	c.Fails("0A000", "SELECT tools.pg_relpages('towns')")
+	c.Run("CREATE EXTENSION moddatetime")
+	c.Fails("0A000", "CREATE TRIGGER stamp BEFORE UPDATE ON towns FOR EACH ROW EXECUTE FUNCTION moddatetime(north)")
+	for shard := range 2 {
+		testcluster.Dial(t, own.SocketDSN(own.Primary(t, shard))).Want("1.5|sluice|tools",
+			"SELECT extversion, extowner::regrole, extnamespace::regnamespace FROM pg_extension WHERE extname = 'pgstattuple'")
+	}
+	c.RunEach("DROP EXTENSION pgstattuple", "DROP EXTENSION cube CASCADE")
+
+	member := own.Primary(t, 1).Name
+	testcluster.Check(t, own.Stop(member))
+	out, err := exec.CommandContext(t.Context(), own.Program, append(own.Args(own.Members(1)[0]), "--extension=absent")...).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), `lacks the extension`) {
+		t.Errorf("a member without an allowed extension ended with %v: %s", err, out)
+	}
+}
