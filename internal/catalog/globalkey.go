@@ -26,6 +26,8 @@ type GlobalKey struct {
 	Exclusion, Deferrable bool
 	// Filling says that it is being built concurrently: writes keep its entries, but older rows may have none yet.
 	Filling bool
+	// Calls has the functions in SQL or PL/pgSQL that its expressions and its predicate call.
+	Calls []uint32
 	// Unfit, if set, completes "the index ..." and says why it cannot be enforced.
 	Unfit string
 	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
@@ -67,7 +69,41 @@ var keySpellings = map[string]string{
 	"timestamptz": "sluice.key_text((%s)::timestamptz)",
 	"inet":        "(%s)::inet::text",
 	"macaddr":     "(%s)::macaddr::text",
+	"macaddr8":    "(%s)::macaddr8::text",
+	"timetz":      "(%s)::timetz::text",
+	"name":        "(%s)::name::text",
+	"bit":         "(%s)::varbit::text",
+	"varbit":      "(%s)::varbit::text",
+	"money":       "encode(cash_send(%s), 'hex')",
+	"float4":      floatSpelling,
+	"float8":      floatSpelling,
+	// Intervals are compared as if a month had 30 days.
+	"interval": `CASE WHEN NOT isfinite(%[1]s) THEN (%[1]s)::interval::text ELSE trim_scale(
+		(((extract(year FROM %[1]s) * 12 + extract(month FROM %[1]s)) * 30 + extract(day FROM %[1]s)) * 24 + extract(hour FROM %[1]s)) * 3600
+		+ extract(minute FROM %[1]s) * 60 + extract(second FROM %[1]s))::text END`,
+	// Equal documents print alike, but for the zeros at the ends of numbers.
+	"jsonb":     `regexp_replace((%s)::jsonb::text, E'("(?:[^"\\\\]|\\\\.)*")|([.][0-9]*[1-9])0+\\M|[.]0+\\M', E'\\1\\2', 'g')`,
+	"int4range": "(%s)::int4range::text",
+	"int8range": "(%s)::int8range::text",
+	"numrange":  rangeSpelling,
+	"daterange": rangeSpelling,
+	"tsrange":   rangeSpelling,
+	"tstzrange": rangeSpelling,
+	"_int2":     "(%s)::int2[]::text",
+	"_int4":     "(%s)::int4[]::text",
+	"_int8":     "(%s)::int8[]::text",
+	"_bool":     "(%s)::bool[]::text",
+	"_uuid":     "(%s)::uuid[]::text",
+	"_text":     "(%s)::text[]::text",
+	"_varchar":  "(%s)::text[]::text",
 }
+
+const (
+	// Zero has two signs, and NaN many patterns.
+	floatSpelling = "CASE WHEN (%[1]s)::float8 = 'NaN' THEN 'NaN' ELSE encode(float8send((%[1]s)::float8 + 0), 'hex') END"
+	rangeSpelling = `CASE WHEN (%[1]s) IS NOT NULL THEN
+		ARRAY[isempty(%[1]s)::text, lower_inc(%[1]s)::text, upper_inc(%[1]s)::text, sluice.key_text(lower(%[1]s)), sluice.key_text(upper(%[1]s))]::text END`
+)
 
 // Spelling returns SQL for a text that stands for the part's value, and for all equal ones. It needs a search path of pg_catalog alone.
 func (p KeyPart) Spelling() string { return fmt.Sprintf(keySpellings[p.Type], p.SQL) }
@@ -114,6 +150,42 @@ func checkUnique(r *Relation) {
 			continue
 		}
 		r.obstruct(o)
+	}
+}
+
+// KeyFunctions returns the users' functions on which a key's values depend, at any depth.
+func (c *Catalog) KeyFunctions(k *GlobalKey) (all []*Function) {
+	add := func(f *Function) {
+		if f != nil && f.code != nil && !slices.Contains(all, f) {
+			all = append(all, f)
+		}
+	}
+	for _, oid := range k.Calls {
+		add(c.functionByOID[oid])
+	}
+	for i := 0; i < len(all); i++ {
+		for _, f := range c.calledBy(all[i].code) {
+			add(f)
+		}
+	}
+	return all
+}
+
+// checkKeyFunctions stops writes if a key's function may not be as immutable as it says. An index finds a row's old entry
+// by the row's place, and so gets away with that. A global key computes the value again, and would keep the entry for good.
+func (c *Catalog) checkKeyFunctions(r *Relation) {
+	for _, k := range r.GlobalKeys {
+		for _, oid := range k.Calls {
+			f := c.functionByOID[oid]
+			if f == nil || f.Volatility == Immutable && f.Reach == Anywhere && !f.Folds && !f.Writes && !f.Role && f.Asks == "" && !slices.Contains(f.Types, pgtype.TimestamptzOID) {
+				continue
+			}
+			r.obstruct(Obstacle{
+				On:     anyWrite,
+				Reason: fmt.Sprintf("%s leaves out the shard key %s and calls %s, whose result may depend on tables, settings, the time zone or chance", k.Name, r.KeyColumn().Name, f.Name),
+				Hint:   "Let the function use nothing but its arguments, and pass a time as a timestamp without time zone.",
+			})
+		}
 	}
 }
 
@@ -206,7 +278,31 @@ func (c *Catalog) BoundTrigger(r *Relation) string {
 	if i := slices.IndexFunc(r.Triggers, bound); i >= 0 {
 		return r.Triggers[i].Name
 	}
+	for _, partition := range c.Partitions(r) {
+		if name := c.BoundTrigger(partition); name != "" {
+			return name
+		}
+	}
 	return ""
+}
+
+// Partitions returns those directly below a table, with the default one last.
+func (c *Catalog) Partitions(r *Relation) (all []*Relation) {
+	var last []*Relation
+	for _, oid := range r.heirs {
+		if heir := c.relationByOID[oid]; heir.Bounded {
+			all = append(all, heir)
+		} else if r.Partitioned {
+			last = append(last, heir)
+		}
+	}
+	return append(all, last...)
+}
+
+// SameValues reports whether two keys, of tables with the same columns, hold the same values for the same rows.
+func (k *GlobalKey) SameValues(other *GlobalKey) bool {
+	return k.Predicate == other.Predicate && k.NullsEqual == other.NullsEqual &&
+		slices.EqualFunc(k.Parts, other.Parts, func(a, b KeyPart) bool { return a.SQL == b.SQL && a.Type == b.Type })
 }
 
 // ArbiterHint goes with the refusal of a GlobalArbiter.

@@ -70,6 +70,7 @@ func (c *Catalog) derive() {
 		c.checkUnnamedCalls(r)
 		if r.Kind == Distributed {
 			checkUnique(r)
+			c.checkKeyFunctions(r)
 			checkHashedEnum(r)
 		}
 		for _, k := range r.ForeignKeys {

@@ -54,6 +54,8 @@ type Relation struct {
 	Partitioned  bool
 	// Bounded marks a partition other than the default one.
 	Bounded bool
+	// Bound is then the condition that its rows pass, unless its parent is a partition too.
+	Bound string
 	// PartitionKey has the columns that decide a row's partition.
 	PartitionKey []string
 	// HashesEnum says that the hash of an enum does. That is the hash of an OID, which differs between shards.

@@ -416,9 +416,6 @@ CREATE FUNCTION sluice.unfit_key(index oid) RETURNS text LANGUAGE sql STABLE AS 
     WHEN tree ~ '[{](DISTINCTEXPR|NULLIFEXPR|CASETESTEXPR|ROWCOMPAREEXPR|ROWCOMPARE) '
       AND EXISTS (SELECT FROM regexp_matches(tree, ':opnos? [(o ]*([0-9 ]+)', 'g') used, string_to_table(trim(used[1]), ' ') number WHERE number::oid >= 16384)
       THEN 'has an extension''s operator beside IS DISTINCT FROM, NULLIF, a simple CASE or a comparison of rows'
-    -- Its body can be replaced, and the entries would then never be found again.
-    WHEN EXISTS (SELECT FROM regexp_matches(tree, ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid
-      JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')) THEN 'calls a function in SQL or PL/pgSQL'
     -- Reading one may run a domain's check.
     WHEN EXISTS (SELECT FROM regexp_matches(tree, ':consttype ([0-9]{5,10}) ', 'g') used JOIN pg_type t ON t.oid = used[1]::oid
       JOIN pg_type part ON part.oid IN (t.oid, t.typelem) WHERE part.typtype NOT IN ('b', 'e')) THEN 'has a constant that is a row, a range or an array of a domain'
@@ -430,6 +427,8 @@ CREATE FUNCTION sluice.describe_global_keys(target oid) RETURNS jsonb LANGUAGE p
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', coalesce(filling.label, relname), 'Filling', nullif(filling.label IS NOT NULL, false), 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
       'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
+      'Calls', (SELECT array_agg(DISTINCT p.oid::bigint) FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called
+        JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')),
       'Exclusion', nullif(indisexclusion, false), 'Deferrable', nullif(condeferrable, false),
       'Outdated', (SELECT bool_or(tgname = concat('Key_sluice_', id, '_update')) OR NULL FROM sluice.key_triggers WHERE tgrelid = target AND key = id),
       'Built', relkind = 'I' OR (SELECT count(*) = 4 FROM sluice.key_triggers WHERE tgrelid = target AND key = id AND tgenabled = 'A' AND NOT fills))
@@ -437,7 +436,9 @@ BEGIN
   FROM sluice.global_indexes JOIN pg_class i ON i.oid = indexrelid
   LEFT JOIN pg_seclabel filling ON objoid = indexrelid AND provider = 'sluice filling' AND sluice.is_scaffold(relname), LATERAL (
     SELECT jsonb_agg(jsonb_build_object('SQL', pg_get_indexdef(indexrelid, n + 1, false), 'Label', pg_get_indexdef(indexrelid, n + 1, true),
-        'Column', indkey[n], 'Type', typname, 'Enum', CASE WHEN typname = 'anyenum' THEN base::bigint END,
+        'Column', indkey[n], 'Type', coalesce((SELECT b.typname FROM pg_type b WHERE b.oid = base AND base < 16384
+          AND t.typname IN ('anyarray', 'anyrange') AND oprname IS DISTINCT FROM '&&'), typname),
+        'Enum', CASE WHEN typname = 'anyenum' THEN base::bigint END,
         'Range', (SELECT r.typname FROM pg_type r WHERE r.oid = base AND base < 16384 AND oprname = '&&')) ORDER BY n) AS parts,
       string_agg(concat_ws(' ', indkey[n], typname, source.atttypid, oprname, CASE WHEN condeferrable THEN source.attname END), ' ' ORDER BY n) AS columns
     FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n] JOIN pg_type t ON t.oid = opcintype

@@ -168,6 +168,10 @@ BEGIN
       WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
     'Bounded', c.relpartbound::text LIKE '% :is_default false %',
+    -- That of any other partition would change with its siblings, or with its parent's place. An OID would be this shard's.
+    'Bound', CASE WHEN c.relpartbound::text LIKE '% :is_default false %' THEN (SELECT replace(pg_get_partition_constraintdef(target),
+        format('satisfies_hash_partition(%L::oid', inhparent), format('satisfies_hash_partition(%L::regclass::oid', inhparent::regclass))
+      FROM pg_inherits WHERE inhrelid = target AND inhparent = pg_partition_root(target)) END,
     'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
       WHERE c.relkind = 'p' AND (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')),
     'HashesEnum', CASE WHEN c.relkind = 'p' THEN nullif(sluice.hashes_enum(target), false) END,

@@ -41,6 +41,9 @@ func (c *change) keepGlobalKeys() error {
 			emptied = append(emptied, id)
 		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.moveOf(k) != nil:
 			stale[k.Table.OID] = append(stale[k.Table.OID], k)
+		case old != nil && c.redefines(old, k.GlobalKey):
+			c.narrow = false // as for any repair
+			stale[k.Table.OID] = append(stale[k.Table.OID], k)
 		case c.reindexes(k):
 			if ok, err := c.canRebuild(k); err != nil {
 				return err
@@ -144,6 +147,13 @@ func (c *change) relabels(k catalog.TableKey) bool {
 	return slices.ContainsFunc(k.Parts, func(p catalog.KeyPart) bool {
 		was, is := c.before.TypeByOID(p.Enum), c.after.TypeByOID(p.Enum)
 		return was != nil && is != nil && !keepsLabels(was, is)
+	})
+}
+
+// redefines reports whether the statement has changed a function from which a key's entries were computed.
+func (c *change) redefines(was, is *catalog.GlobalKey) bool {
+	return !slices.EqualFunc(c.before.KeyFunctions(was), c.after.KeyFunctions(is), func(a, b *catalog.Function) bool {
+		return a.OID == b.OID && a.Source == b.Source && a.Strict == b.Strict && slices.Equal(a.Clauses, b.Clauses)
 	})
 }
 

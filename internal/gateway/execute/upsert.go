@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
@@ -31,10 +32,12 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 		proposed[i].Owner = own[i]
 	}
 	for _, a := range u.Arbiters {
-		k := r.env.Catalog.TableKeys()[a.Key]
-		for i, row := range rows.slice(a.Column, 1+len(k.Parts)) {
+		keys := r.env.Catalog.TableKeys()
+		like := keys[a.Keys[0]]
+		for i, row := range rows.slice(a.Column, 1+len(like.Parts)) {
 			isNull := func(value []byte) bool { return value == nil }
-			if row[0] != nil && (k.NullsEqual || !slices.ContainsFunc(row, isNull)) {
+			if at, err := strconv.Atoi(string(row[0])); err == nil && (like.NullsEqual || !slices.ContainsFunc(row, isNull)) {
+				k := keys[a.Keys[at]]
 				proposed[i].Values = append(proposed[i].Values, globalkey.Value{Key: k, Digest: globalkey.DigestOf(row[1:])})
 			}
 		}

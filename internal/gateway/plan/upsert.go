@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,13 +18,44 @@ import (
 
 // An INSERT whose ON CONFLICT watches a global key has its rows evaluated first, with their values in that key. See globalkey.Checker.Meet.
 
-// arbiters returns those keys. It covers every index that PostgreSQL may infer from a target that lacks the shard key.
-func (s source) arbiters(q *scope.Query) (keys []*catalog.GlobalKey) {
+// arbiter is one such key, or those that hold the same values in several partitions.
+type arbiter []catalog.TableKey
+
+// arbiters returns those of an INSERT, or nil.
+func (s source) arbiters(q *scope.Query) (all []arbiter) {
 	insert, r := q.Write.GetInsertStmt(), q.Target.Relation
 	if r == nil || s.catalog.GlobalArbiter(r, routine.ConflictOf(insert)) == nil {
 		return nil
 	}
 	target := insert.OnConflictClause.Infer
+	named := inferredKeys(r, target)
+	for _, table := range s.storesOf(r) {
+		keys := named
+		if table != r {
+			// Without a target PostgreSQL takes all of the partition's indexes, and else its parts of the parent's.
+			keys = slices.DeleteFunc(inferredKeys(table, nil), func(k *catalog.GlobalKey) bool { return target != nil && !slices.ContainsFunc(named, k.SameValues) })
+		}
+		for _, k := range keys {
+			i := slices.IndexFunc(all, func(a arbiter) bool { return a[0].SameValues(k) && a[len(a)-1].Table != table })
+			if i < 0 {
+				i, all = len(all), append(all, nil)
+			}
+			all[i] = append(all[i], catalog.TableKey{GlobalKey: k, Table: table})
+		}
+	}
+	return all
+}
+
+// storesOf returns a table's partitions, or else the table.
+func (s source) storesOf(r *catalog.Relation) []*catalog.Relation {
+	if r.Partitioned {
+		return s.catalog.Partitions(r)
+	}
+	return []*catalog.Relation{r}
+}
+
+// inferredKeys covers every index of a table that PostgreSQL may infer from a target that lacks the shard key.
+func inferredKeys(r *catalog.Relation, target *pg.InferClause) (keys []*catalog.GlobalKey) {
 	var alike []*catalog.GlobalKey
 	for i := range r.GlobalKeys {
 		k := &r.GlobalKeys[i]
@@ -134,28 +167,46 @@ func (a *analysis) prepareUpsert(q *scope.Query) error {
 	refuse := func(k *catalog.GlobalKey, why string) error {
 		return sqlerr.Unsupported(catalog.ArbiterHint, "ON CONFLICT cannot use %s, which leaves out the shard key and %s", k.Name, why)
 	}
-	if r.Kind != catalog.Distributed || r.Through != nil || r.Partitioned {
-		return refuse(k, "belongs to a partition, or to a view's table")
+	nested := func(partition *catalog.Relation) bool {
+		return partition.Partitioned || partition.Bounded && partition.Bound == ""
 	}
-	for _, k := range a.arbiters(q) {
-		if !a.catalog.Locates(k) {
-			return refuse(k, "is deferrable or an exclusion constraint")
+	if r.Kind != catalog.Distributed || r.Through != nil || slices.ContainsFunc(a.catalog.Partitions(r), nested) {
+		return refuse(k, "belongs to a view's table, or to a partition of a partition")
+	}
+	for _, keys := range a.arbiters(q) {
+		k := keys[0].GlobalKey
+		if i := slices.IndexFunc(keys, func(k catalog.TableKey) bool { return !a.catalog.Locates(k.GlobalKey) }); i >= 0 {
+			return refuse(keys[i].GlobalKey, "is deferrable or an exclusion constraint")
 		}
-		for _, name := range append(keyColumns(k), r.KeyColumn().Name) {
-			c := &r.Columns[r.ColumnIndex(name)]
-			if c.Generated || a.catalog.TriggersChange(r, name) {
+		for _, name := range slices.Concat(keyColumns(k), []string{r.KeyColumn().Name}, r.PartitionKey) {
+			generated := func(k catalog.TableKey) bool { return k.Table.Columns[k.Table.ColumnIndex(name)].Generated }
+			if slices.ContainsFunc(keys, generated) || a.catalog.TriggersChange(r, name) {
 				return refuse(k, "depends on "+name+", which is generated or set by a trigger")
 			}
-			a.arbitrated = append(a.arbitrated, c)
+			a.arbitrated = append(a.arbitrated, &r.Columns[r.ColumnIndex(name)])
 		}
 	}
 	return nil
 }
 
+// position returns SQL for the position of the key whose table a row of r belongs in, or for NULL if there is none.
+func (s source) position(r *catalog.Relation, keys arbiter) string {
+	if !r.Partitioned {
+		return "0"
+	}
+	sql, needsAll := "CASE WHEN false THEN 0", !keys[len(keys)-1].Table.Bounded // the default partition has what the others leave
+	for _, partition := range s.catalog.Partitions(r) {
+		if i := slices.IndexFunc(keys, func(k catalog.TableKey) bool { return k.Table == partition }); i >= 0 || needsAll {
+			sql += fmt.Sprintf(" WHEN %s THEN NULLIF(%d, -1)", cmp.Or(partition.Bound, "true"), i)
+		}
+	}
+	return sql + " END"
+}
+
 // addArbiters appends to the rows of an INSERT, which have these columns, what physical.Arbiter describes.
 func (b *builder) addArbiters(q *scope.Query, rows *pg.SelectStmt, columns []*catalog.Column) *physical.Upsert {
-	r, keys := q.Target.Relation, b.arbiters(q)
-	if keys == nil {
+	r, arbiters := q.Target.Relation, b.arbiters(q)
+	if arbiters == nil {
 		return nil
 	}
 	ofRow := func(sql string) *pg.Node {
@@ -177,13 +228,28 @@ func (b *builder) addArbiters(q *scope.Query, rows *pg.SelectStmt, columns []*ca
 		scope.KeepBindings(b.catalog, b.path, expr)
 		return expr
 	}
-	upsert := &physical.Upsert{Skips: len(keys) < len(r.Unique) && q.Write.GetInsertStmt().OnConflictClause.Infer == nil || b.triggerSkips(r)}
+	hasOthers := func(table *catalog.Relation) bool { return len(inferredKeys(table, nil)) < len(table.Unique) }
+	upsert := &physical.Upsert{Skips: q.Write.GetInsertStmt().OnConflictClause.Infer == nil && slices.ContainsFunc(b.storesOf(r), hasOthers) || b.triggerSkips(r)}
 	upsert.Bound = b.catalog.BoundTrigger(r)
-	for _, k := range keys {
-		upsert.Arbiters = append(upsert.Arbiters, physical.Arbiter{Key: k.ID, Column: 1 + len(columns) + len(rows.TargetList) - 2})
-		rows.TargetList = append(rows.TargetList, tree.Target("", ofRow("CASE WHEN "+k.Condition()+" THEN 1 END")))
+	for _, keys := range arbiters {
+		k, made := keys[0].GlobalKey, physical.Arbiter{Column: 1 + len(columns) + len(rows.TargetList) - 2}
+		for _, k := range keys {
+			made.Keys = append(made.Keys, k.ID)
+		}
+		upsert.Arbiters = append(upsert.Arbiters, made)
+		if given := rows.FromClause[0].GetRangeSubselect(); given != nil && slices.ContainsFunc(k.Parts, func(p catalog.KeyPart) bool { return p.Column == 0 }) {
+			tree.Fence(given.Subquery.GetSelectStmt()) // or PostgreSQL would compute an expression of constants even for rows that are not in the key
+		}
+		position := b.position(r, keys)
+		values := []string{position}
 		for _, part := range k.Parts {
-			rows.TargetList = append(rows.TargetList, tree.Target("", ofRow("CASE WHEN "+k.Condition()+" THEN "+part.Spelling()+" END")))
+			values = append(values, part.Spelling())
+		}
+		for _, value := range values {
+			if value = "CASE WHEN " + k.Condition() + " THEN " + value + " END"; r.Partitioned {
+				value = "CASE WHEN (" + position + ") IS NOT NULL THEN " + value + " END" // it may fail for the rows of other partitions
+			}
+			rows.TargetList = append(rows.TargetList, tree.Target("", ofRow(value)))
 		}
 		for _, set := range assignments(q.Write) {
 			keeps := k.Predicate == "" && tree.Equal(set.value, tree.Expr("excluded."+sqltext.Quote(set.column)), nil)

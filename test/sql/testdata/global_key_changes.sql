@@ -59,10 +59,9 @@ DROP TABLE pass_copy
 
 -- What is not built.
 refused: DO $$BEGIN CREATE UNIQUE INDEX ON pass (color); EXCEPTION WHEN unique_violation THEN END$$
-refused: CREATE UNIQUE INDEX ON pass ((id::float8))
-refused: CREATE UNIQUE INDEX ON pass ((ARRAY[id]))
+refused: CREATE UNIQUE INDEX ON pass ((id::oid))
+refused: CREATE UNIQUE INDEX ON pass ((ARRAY[id::numeric]))
 CREATE FUNCTION doubled(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN 2 * $1
-refused: CREATE UNIQUE INDEX ON pass (doubled(id))
 CREATE DOMAIN small AS int CHECK (doubled(VALUE) < 10)
 refused: CREATE UNIQUE INDEX ON pass (id) WHERE color = ANY ('{1}'::small[])
 

@@ -175,7 +175,7 @@ error: INSERT INTO booking_2 VALUES (1, 11, 1)
 error: UPDATE booking SET day = 21 WHERE venue = 2
 UPDATE booking SET day = 22 WHERE venue = 2
 INSERT INTO booking VALUES (1, 11, 1)
-refused: INSERT INTO booking VALUES (1, 11, 1) ON CONFLICT DO NOTHING
+INSERT INTO booking VALUES (1, 11, 1) ON CONFLICT DO NOTHING
 ALTER TABLE booking DETACH PARTITION booking_3
 error: INSERT INTO booking_3 VALUES (1, 22, 1)
 TRUNCATE booking

@@ -73,9 +73,10 @@ type Upsert struct {
 	Bound string `json:",omitempty"`
 }
 
-// Arbiter is a global key, by its ID. The dealt rows' Column is NULL if a row is not in the key, and the spellings of its parts follow.
+// Arbiter is a global key, or like ones of several partitions, by their IDs. The dealt rows' Column has
+// the position in Keys of a row's own, or NULL if the row is in none. The spellings of its parts follow.
 type Arbiter struct {
-	Key    string
+	Keys   []string
 	Column int
 }
 
