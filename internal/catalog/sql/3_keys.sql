@@ -39,3 +39,9 @@ BEGIN
   -- This makes the backend read the table's keys again.
   UPDATE pg_class SET relname = relname WHERE oid = target;
 END $$;
+
+CREATE FUNCTION sluice.distrust_key(target regclass, name name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE pg_constraint SET convalidated = false WHERE conrelid = target AND conname = name;
+END $$;

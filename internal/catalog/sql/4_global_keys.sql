@@ -325,6 +325,15 @@ BEGIN
   RETURN pg_relation_size(target);
 END $$;
 
+-- Gives a key that has just been watched the entries of one that is about to be forgotten.
+CREATE FUNCTION sluice.pass_entries(giver text, heir text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(heir)) AND deptype = 'e';
+  EXECUTE format('DROP TABLE %s; ALTER TABLE %s RENAME TO %I; ALTER INDEX sluice.%I RENAME TO %I',
+    pg_sluice.entries(heir), pg_sluice.entries(giver), 'entries_' || heir, 'entries_' || giver || '_pkey', 'entries_' || heir || '_pkey');
+END $$;
+
 -- Notes the rows that a table has. The query gives an array for each, with the last four arguments of pg_sluice.note.
 CREATE FUNCTION sluice.note_rows(target regclass, id text, change integer, query text, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica

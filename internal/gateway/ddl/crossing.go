@@ -37,21 +37,78 @@ func newWatches(cat *catalog.Catalog) (statements []shardwire.Statement, err err
 	return statements, nil
 }
 
-// crosses reports whether a constraint that the statement adds is a foreign key across shards.
+// crosses reports whether a constraint that the statement adds is a foreign key across shards. A column that it adds and fills is taken to have its parent's type.
 func (c *change) crosses(cmd *pg.AlterTableCmd) bool {
 	child := c.relation(c.Tree.GetAlterTableStmt().Relation)
 	keys := c.addedKeys(&pg.AlterTableStmt{Cmds: []*pg.Node{{Node: &pg.Node_AlterTableCmd{AlterTableCmd: cmd}}}})
-	return child != nil && len(keys) == 1 && catalog.Crosses(child, c.before.RelationByOID(keys[0].Parent), keys[0])
+	if child == nil || len(keys) != 1 {
+		return false
+	}
+	k, parent, grown := keys[0], c.before.RelationByOID(keys[0].Parent), *child
+	for _, add := range c.commands(pg.AlterTableType_AT_AddColumn) {
+		name := add.Def.GetColumnDef().Colname
+		if i := slices.Index(k.Columns, name); i >= 0 && fillsColumn(add) && parent.ColumnIndex(k.ParentColumns[i]) >= 0 {
+			column := parent.Columns[parent.ColumnIndex(k.ParentColumns[i])]
+			column.Name, column.Default = name, ""
+			grown.Columns = append(slices.Clip(grown.Columns), column)
+		}
+	}
+	return catalog.Crosses(&grown, parent, k)
 }
 
-// uncheckedKeys returns the foreign keys that the statement adds, and whose rows no shard can check.
-func (c *change) uncheckedKeys() (keys []*pg.Constraint) {
+// fillsColumn reports whether ADD COLUMN is sure to run, and may give the rows other values than NULL.
+func fillsColumn(add *pg.AlterTableCmd) bool {
+	return !add.MissingOk && slices.ContainsFunc(add.Def.GetColumnDef().Constraints, func(n *pg.Node) bool {
+		return n.GetConstraint().Contype == pg.ConstrType_CONSTR_DEFAULT || n.GetConstraint().Contype == pg.ConstrType_CONSTR_GENERATED
+	})
+}
+
+// liftKeys turns the REFERENCES of a column that the statement adds and fills into a command of its own, if that is a key across shards.
+func (c *change) liftKeys() {
+	alter := c.Tree.GetAlterTableStmt()
+	for _, add := range c.commands(pg.AlterTableType_AT_AddColumn) {
+		def := add.Def.GetColumnDef()
+		var kept []*pg.Node
+		var lifted *pg.Constraint
+		for _, n := range def.Constraints {
+			switch k := n.GetConstraint(); {
+			case lifted != nil && k.Contype >= pg.ConstrType_CONSTR_ATTR_DEFERRABLE && k.Contype <= pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
+				lifted.Initdeferred = lifted.Initdeferred || k.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRED
+				lifted.Deferrable = lifted.Deferrable || lifted.Initdeferred || k.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRABLE
+				continue
+			case k.Pktable != nil:
+				own := tree.Clone(n)
+				lifted, own.GetConstraint().FkAttrs = own.GetConstraint(), tree.Names(def.Colname)
+				if cmd := (&pg.AlterTableCmd{Subtype: pg.AlterTableType_AT_AddConstraint, Def: own, Behavior: pg.DropBehavior_DROP_RESTRICT}); c.crosses(cmd) {
+					alter.Cmds = append(alter.Cmds, &pg.Node{Node: &pg.Node_AlterTableCmd{AlterTableCmd: cmd}})
+					continue
+				}
+			}
+			kept, lifted = append(kept, n), nil
+		}
+		def.Constraints = kept
+	}
+}
+
+// uncheckKeys makes NOT VALID the foreign keys that the statement adds, and whose rows no shard can check. It changes c.Tree, and returns them.
+func (c *change) uncheckKeys() (keys []*pg.Constraint) {
+	if child := c.relation(c.Tree.GetAlterTableStmt().GetRelation()); child == nil || child.Partitioned {
+		return nil
+	}
+	c.Tree = tree.Clone(c.Tree)
+	c.liftKeys()
 	for _, cmd := range c.commands(pg.AlterTableType_AT_AddConstraint) {
-		if key := cmd.Def.GetConstraint(); !key.SkipValidation && c.crosses(cmd) && !c.relation(c.Tree.GetAlterTableStmt().Relation).Partitioned {
-			keys = append(keys, key)
+		if key := cmd.Def.GetConstraint(); !key.SkipValidation && c.crosses(cmd) {
+			key.SkipValidation, key.InitiallyValid, keys = true, false, append(keys, key)
 		}
 	}
 	return keys
+}
+
+// concernsCrossings reports whether the statement would have shards check a key across shards.
+func (c *change) concernsCrossings() bool {
+	trial := &change{Statement: c.Statement, before: c.before}
+	return trial.uncheckKeys() != nil || c.validatedKeys() != nil || c.retypedKeys() != nil
 }
 
 // validatedKeys returns the names of the keys across shards that the statement validates.
@@ -69,17 +126,15 @@ func (c *change) alterCrossings() (err error) {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	c.Tree = tree.Clone(c.Tree)
-	child, added, names := c.relation(c.Tree.GetAlterTableStmt().Relation), c.uncheckedKeys(), c.validatedKeys()
-	if added == nil && names == nil { // other DDL came first
+	child, added, names, retyped := c.relation(c.Tree.GetAlterTableStmt().Relation), c.uncheckKeys(), c.validatedKeys(), c.retypedKeys()
+	if added == nil && names == nil && retyped == nil { // other DDL came first
 		return c.everywhere(single)
 	}
 	c.narrow = false // the check locks the parents
-	for _, key := range added {
-		key.SkipValidation, key.InitiallyValid = true, false
-	}
-	if c.SQL, err = tree.Print(c.Tree); err != nil {
-		return err
+	if added != nil {
+		if c.SQL, err = tree.Print(c.Tree); err != nil {
+			return err
+		}
 	}
 	// A role that does not own the table must not get to run anything on it.
 	if err := c.checkOwner(child); err != nil {
@@ -88,9 +143,12 @@ func (c *change) alterCrossings() (err error) {
 	if err := c.trustKeys(child, names); err != nil {
 		return err
 	}
-	recent := added != nil || c.before.Changed
-	if err := c.everywhere(single); err != nil {
+	if err := c.distrustKeys(retyped); err != nil {
 		return err
+	}
+	recent := added != nil || retyped != nil || c.before.Changed
+	if err := c.everywhere(single); err != nil {
+		return c.explainRowTest(c.explainForeignKey(err))
 	}
 	now := c.after.RelationByOID(child.OID)
 	for _, key := range added {
@@ -100,13 +158,31 @@ func (c *change) alterCrossings() (err error) {
 		}
 		names = append(names, name)
 	}
+	var doubtful []childKey
 	for _, name := range names {
-		if err := c.validate(now, name, recent); err != nil {
+		doubtful = append(doubtful, childKey{child.OID, name})
+	}
+	// The statement may have dropped a key's other column.
+	retyped = slices.DeleteFunc(retyped, func(k childKey) bool {
+		return !slices.ContainsFunc(c.after.RelationByOID(k.child).ForeignKeys, func(now catalog.ForeignKey) bool { return now.Name == k.name })
+	})
+	if c.keepsValues(now) {
+		return c.settleKeys(doubtful, retyped, recent)
+	}
+	return c.settleKeys(append(doubtful, retyped...), nil, recent)
+}
+
+// settleKeys checks the rows of some keys, and marks those and others as valid.
+func (c *change) settleKeys(doubtful, sound []childKey, recent bool) error {
+	for _, k := range doubtful {
+		if err := c.validate(c.after.RelationByOID(k.child), k.name, recent); err != nil {
 			return err
 		}
 	}
-	if err := c.trustKeys(now, names); err != nil {
-		return err
+	for _, k := range slices.Concat(doubtful, sound) {
+		if err := c.trustKeys(c.after.RelationByOID(k.child), []string{k.name}); err != nil {
+			return err
+		}
 	}
 	if err := c.describeAgain(); err != nil {
 		return err

@@ -159,7 +159,7 @@ func (c *change) run() error {
 	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
 		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
 	}
-	if c.uncheckedKeys() != nil || c.validatedKeys() != nil {
+	if c.concernsCrossings() {
 		return c.runGuarded(single, c.alterCrossings)
 	}
 	if c.isOfPartitioned(c.partitionedKey()) {

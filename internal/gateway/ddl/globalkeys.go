@@ -26,6 +26,10 @@ func (c *change) keepGlobalKeys() error {
 			return err
 		}
 	}
+	kept, err := c.passEntriesOn()
+	if err != nil {
+		return err
+	}
 	was, is := c.before.TableKeys(), c.after.TableKeys()
 	var cleanup []shardwire.Statement
 	for _, id := range slices.Sorted(maps.Keys(was)) {
@@ -37,6 +41,7 @@ func (c *change) keepGlobalKeys() error {
 	stale := map[uint32][]catalog.TableKey{}
 	for _, id := range slices.Sorted(maps.Keys(is)) {
 		switch k, old := is[id], was[id].GlobalKey; {
+		case slices.Contains(kept, id):
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
 		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.moveOf(k) != nil:

@@ -74,7 +74,12 @@ func (c *change) truncateLocked(s *pg.TruncateStmt) error {
 
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
-	source := tree.BlockSource(s)
+	source, children, err := c.postponeKeys(tree.BlockSource(s))
+	if err != nil {
+		return err
+	} else if children != nil {
+		c.SQL = "DO " + sqltext.Literal(source)
+	}
 	u := c.before.Analyze(catalog.Rebind(source, "plpgsql"))
 	if bound := c.before.GuardBlock(source); bound != source {
 		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
@@ -92,7 +97,10 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 		c.SQL = "DO " + sqltext.Literal(body)
 	}
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {
-		return c.runCode(source)
+		if err := c.runCode(source); err != nil {
+			return err
+		}
+		return c.validateBlockKeys(source, children)
 	}
 	if u.Reach > catalog.ShardZero {
 		if err := c.do(first, sql("SELECT")); err != nil { // the refusal may rest on an old catalog
