@@ -98,7 +98,7 @@ func TestADumpHasOnlyTheUsersSchema(t *testing.T) {
 
 func TestARefusedPlacementNamesAllItsObstacles(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 2, Gateways: 1})
-	s.RunEach("CREATE TABLE odd (k int, a float8 UNIQUE, b int[] UNIQUE)")
+	s.RunEach("CREATE TABLE odd (k int, a oid UNIQUE, b numeric[] UNIQUE)")
 	_, err := s.Try("SELECT create_distributed_table('odd', 'k')")
 	if e := testcluster.WantError(t, err, "0A000"); !strings.Contains(e.Message, "odd_a_key") || !strings.Contains(e.Detail, "odd_b_key") {
 		t.Errorf("got %q and %q", e.Message, e.Detail)

@@ -119,7 +119,7 @@ func TestConcurrentIndex(t *testing.T) {
 	s := begin(t)
 	s.RunEach("CREATE TABLE t AS SELECT g k, g v FROM generate_series(1, 30) g", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t VALUES (7, 0)")
 	const indexes = "SELECT string_agg(indexrelid::regclass || ' ' || indisvalid, ', ' ORDER BY indexrelid) FROM pg_index WHERE indrelid = 't'::regclass"
-	s.refuses("CREATE UNIQUE INDEX CONCURRENTLY ON t ((v::float8))")
+	s.refuses("CREATE UNIQUE INDEX CONCURRENTLY ON t ((v::oid))")
 	s.Fails("23505", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)")
 	s.Want("", indexes)
 	s.RunEach("DELETE FROM t WHERE v = 0", "CREATE UNIQUE INDEX CONCURRENTLY one ON t (k)", "CREATE INDEX CONCURRENTLY ON t (v)",

@@ -18,7 +18,7 @@ func TestDistributeKeepsEveryValue(t *testing.T) {
 	s.Want("P1D", "SELECT interval '1 day' FROM t WHERE k = 1")
 	s.placed("t", "k", 20000)
 	s.Fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
-	s.RunEach("CREATE TABLE u (k int, v int, f float8 UNIQUE)")
+	s.RunEach("CREATE TABLE u (k int, v int, f oid UNIQUE)")
 	s.Fails("42703", "SELECT create_distributed_table('u', 'nothing')")
 	s.Fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
 	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
@@ -217,7 +217,7 @@ func TestKeysThatNoShardCanEnforce(t *testing.T) {
 		"SELECT create_distributed_table('a', 'k'), create_distributed_table('b', 'k'), create_reference_table('r')", "CREATE EXTENSION btree_gist",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH =, span WITH &&)", "CREATE UNIQUE INDEX ON a (v, k) WHERE v > 0",
 		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
-	s.refuses("CREATE UNIQUE INDEX ON a (span) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k * 2::float8))",
+	s.refuses("CREATE UNIQUE INDEX ON a (multirange(span)) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k::oid))",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH <>, span WITH &&)",
 		"ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES plain")
 }
