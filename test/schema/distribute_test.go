@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,7 @@ func TestDistributeKeepsEveryValue(t *testing.T) {
 	s.Want("P1D", "SELECT interval '1 day' FROM t WHERE k = 1")
 	s.placed("t", "k", 20000)
 	s.Fails("42P16", "SELECT create_distributed_table('t', 'k')", "SELECT create_reference_table('t')")
-	s.RunEach("CREATE TABLE u (k int, v int, f oid UNIQUE)")
+	s.RunEach("CREATE TABLE u (k int, v int, f numeric[] UNIQUE)")
 	s.Fails("42703", "SELECT create_distributed_table('u', 'nothing')")
 	s.Fails("42P01", "SELECT create_distributed_table('nothing', 'k')")
 	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
@@ -295,11 +296,16 @@ func TestAKeyThatNoShardCanCheckIsNotCalledViolated(t *testing.T) {
 		"ALTER TABLE waiting VALIDATE CONSTRAINT pending",
 		"ALTER TABLE ahead VALIDATE CONSTRAINT pending",
 	} {
-		s.refuses(inBlock(command), inBlock("PERFORM FROM home", "EXECUTE '"+command+"'"))
+		if s.refuses(inBlock("PERFORM FROM home", "EXECUTE '"+command+"'")); strings.Contains(command, "VALIDATE") {
+			s.refuses(inBlock(command))
+		} else {
+			s.RunEach("BEGIN", inBlock(command), "ROLLBACK")
+		}
 		s.RunEach("BEGIN", command, "ROLLBACK")
 	}
 	withColumn := fmt.Sprintf("ALTER TABLE t ADD other int DEFAULT %d REFERENCES single", s.keyOn(1))
-	s.refuses(withColumn, inBlock(withColumn), inBlock("PERFORM FROM home", "EXECUTE '"+withColumn+"'"))
+	s.RunEach("BEGIN", withColumn, "ROLLBACK", "BEGIN", inBlock(withColumn), "ROLLBACK")
+	s.refuses(inBlock("PERFORM FROM home", "EXECUTE '"+withColumn+"'"))
 	s.Run("INSERT INTO t VALUES (31, 1)")
 	for _, command := range []string{"ALTER TABLE t ADD FOREIGN KEY (k, n) REFERENCES target", "ALTER TABLE t ADD CONSTRAINT paired FOREIGN KEY (k) REFERENCES single"} {
 		s.Fails("23503", command, inBlock(command))

@@ -15,7 +15,7 @@ const allowedExtensions = "sluice_extensions.allowed"
 
 var (
 	extensionName = regexp.MustCompile(`^\w[\w-]*$`)
-	sharePath = regexp.MustCompile(`(?m)^share_path=(.*)$`)
+	sharePath     = regexp.MustCompile(`(?m)^share_path=(.*)$`)
 )
 
 // checkExtensions keeps a member from starting without an allowed extension. As a primary it could not read the tables that use it.
@@ -24,7 +24,7 @@ func (s *Server) checkExtensions(ctx context.Context) error {
 		return nil
 	}
 	shown, err := s.run(ctx, "initdb", "--show", "-D", inherited)
-	shared := sharePath.FindStringSubmatch(string(shown))
+	shared := sharePath.FindStringSubmatch(shown)
 	if err != nil || shared == nil {
 		return errors.Join(errors.New("initdb does not tell where extensions are kept"), err)
 	}
