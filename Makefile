@@ -14,9 +14,11 @@ build:
 
 demo: build
 	bin/sluice up --dir "$(DEMO_DIR)" --port $(DEMO_PORT)
-	bin/sluice bench pellbrook --dir "$(DEMO_DIR)" --scale 0.001 --sessions 50 --rate 1000 --duration 10s --export-rate 20000
-	bin/sluice bench export --dir "$(DEMO_DIR)" --rows 200000 --duration 3s --warmup 0s
-	@printf '\nThe cluster is still running. Connect to it, or stop it:\n  psql %s\n  bin/sluice down --dir "%s"\n' \
+	@echo "Selling tickets for ten seconds, beside exports."
+	@bin/sluice bench pellbrook --dir "$(DEMO_DIR)" -q --scale 0.001 --sessions 50 --rate 1000 --duration 10s --export-rate 20000 \
+		>"$(DEMO_DIR)/demo.txt" || { cat "$(DEMO_DIR)/demo.txt"; exit 1; }
+	@grep -E '^(goodput|export rows|every answer)' "$(DEMO_DIR)/demo.txt"
+	@printf '\nThe whole report is in %s. The cluster is still running:\n  psql %s\n  bin/sluice down --dir "%s"\n' "$(DEMO_DIR)/demo.txt" \
 		"$$(bin/sluice status --dir "$(DEMO_DIR)" | tail -n 1)" "$(DEMO_DIR)"
 
 test-packages:
