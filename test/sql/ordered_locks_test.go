@@ -3,6 +3,7 @@ package sql_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -121,4 +122,60 @@ func TestOrderedLocksGatherAgainAfterWaiting(t *testing.T) {
 		t.Errorf("it gave %v", rows)
 	}
 	c.Run("COMMIT; DROP TABLE queued, tally")
+}
+
+// The query tries later rows together with the one that is held, and must give them up before it waits.
+func TestOrderedLocksWaitWithExactlyTheEarlierRows(t *testing.T) {
+	const rows = 300
+	c, holder, watcher := connect(t), connect(t), connect(t)
+	c.Run("CREATE TABLE tried (k int PRIMARY KEY, n int); SELECT create_distributed_table('tried', 'k'); INSERT INTO tried SELECT generate_series(0, %d), 0", rows)
+	defer c.Run("DROP TABLE tried")
+	const free = "SELECT count(*), min(k) FROM (SELECT k FROM tried FOR UPDATE SKIP LOCKED) free"
+	for _, begin := range []string{readCommitted, "BEGIN", "BEGIN ISOLATION LEVEL SERIALIZABLE"} {
+		for _, limit := range []string{"", "LIMIT 1000"} {
+			for _, held := range []int{1, 151, rows - 1} {
+				holder.Run("BEGIN; SELECT FROM tried WHERE k = %d FOR UPDATE", held)
+				c.RunEach(begin, "UPDATE tried SET n = n + 1 WHERE k = 0 RETURNING n", "SAVEPOINT own")
+				id := c.ID()
+				locked := c.Start("SELECT k FROM tried WHERE k > 0 ORDER BY k %s FOR UPDATE", limit)
+				watcher.AwaitBlocked(id)
+				watcher.Want(fmt.Sprintf("%d|%d", rows-held, held+1), free)
+				holder.Run("ROLLBACK")
+				got, err := locked()
+				testcluster.Check(t, err)
+				watcher.Want(got, "SELECT generate_series(1, %d)", rows)
+				watcher.Want("0", "SELECT count(*) FROM (SELECT FROM tried FOR UPDATE SKIP LOCKED) free")
+				c.Run("ROLLBACK TO own")
+				watcher.Want(fmt.Sprintf("%d|1", rows), free)
+				c.Run("COMMIT")
+			}
+		}
+	}
+	c.Want("18", "SELECT n FROM tried WHERE k = 0")
+
+	c.RunEach("BEGIN", "UPDATE tried SET n = 0 WHERE k = 0 RETURNING n")
+	c.Fails("22012", "SELECT 1 / (k - 200) FROM tried WHERE k > 0 ORDER BY k LIMIT 1000 FOR UPDATE")
+	watcher.Await(fmt.Sprintf("%d|0", rows+1), free)
+	c.Fails("25P02", "SELECT")
+	c.Run("ROLLBACK")
+}
+
+func TestOrderedLocksOfFreeRowsKeepOthersOut(t *testing.T) {
+	c := connect(t)
+	c.Run("CREATE TABLE swept (k int PRIMARY KEY, n int); SELECT create_distributed_table('swept', 'k'); INSERT INTO swept SELECT generate_series(1, 60), 0")
+	var all sync.WaitGroup
+	for i := range 4 {
+		worker := connect(t)
+		all.Go(func() {
+			for range 10 {
+				worker.Run(readCommitted)
+				seen := worker.Run("SELECT n FROM swept WHERE k >= %d ORDER BY k FOR UPDATE", 1+10*i)
+				last := seen[strings.LastIndex(seen, " ")+1:]
+				worker.Run("UPDATE swept SET n = %s + 1 WHERE k >= %d; COMMIT", last, 1+10*i)
+			}
+		})
+	}
+	all.Wait()
+	c.Want("40", "SELECT n FROM swept WHERE k = 60")
+	c.Run("DROP TABLE swept")
 }
