@@ -82,6 +82,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Schema | [catalog](catalog.md) | How does a gateway keep a whole, current copy of the schema? |
 | | [change-feed](change-feed.md) | Where does the change feed come from? |
 | | [waking-readers](waking-readers.md) | How soon can a listener or the feed hear of a commit, and what does a session's lock cost? |
+| | [ordered-locks](ordered-locks.md) | How can rows be locked in order without a trip for each? |
 | | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [twins](twins.md) | How does a table change its placement while it is in use? |
