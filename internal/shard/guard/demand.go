@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/cores"
@@ -23,33 +22,39 @@ type staff struct {
 	processors cores.Set
 }
 
-// demand says what staff the calls need. Only note is safe for concurrent use.
+// demand says what staff the calls need.
 type demand struct {
-	// callers are kept by a hash of their ids.
-	callers [64]struct{ pid, calls atomic.Uint32 }
+	// counted is the tally as the window began.
+	counted [len(tally{})]uint32
 	staff   staff
 	calm    int
 }
 
-func (d *demand) begin() staff {
+func (d *demand) begin(t *tally) staff {
+	d.count(t)
 	d.staff, d.calm = staff{1, *cores.All}, 0
 	return d.staff
 }
 
-func (d *demand) note(pid uint32) {
-	caller := &d.callers[pid%uint32(len(d.callers))]
-	if caller.calls.Add(1) == 1 {
-		caller.pid.Store(pid)
+// count returns the calls since it last did, by caller.
+func (d *demand) count(t *tally) (calls [len(tally{})]int) {
+	for i := range calls {
+		all := t[i].all.Load()
+		calls[i], d.counted[i] = int(all-d.counted[i]), all
 	}
+	return calls
 }
 
 // fit ends a window. A process makes one call at a time, so it never needs two threads. It takes cores.OpenTo.
-func (d *demand) fit(took time.Duration, openTo func(pids []int) cores.Set) staff {
-	var calls [len(d.callers)]int
-	all, most := 0, 1
-	for i := range calls {
-		calls[i] = int(d.callers[i].calls.Swap(0))
-		all, most = all+calls[i], max(most, calls[i])
+func (d *demand) fit(t *tally, took time.Duration, openTo func(pids []int) cores.Set) staff {
+	calls, all, most := d.count(t), 0, 1
+	for _, own := range calls {
+		all, most = all+own, max(most, own)
+	}
+	for i, own := range calls {
+		if isFrequent := own > most/8; isFrequent != t[i].isFrequent.Load() {
+			t[i].isFrequent.Store(isFrequent)
+		}
 	}
 	callers, rate := (all+most/2)/most, int(time.Duration(all)*window/took)
 	needed := staff{min(callers, 1+rate/threadCalls, maxThreads), *cores.All}
@@ -59,7 +64,7 @@ func (d *demand) fit(took time.Duration, openTo func(pids []int) cores.Set) staf
 		var busy []int
 		for i := range calls {
 			if calls[i] > most/4 {
-				busy = append(busy, int(d.callers[i].pid.Load()))
+				busy = append(busy, int(t[i].pid.Load()))
 			}
 		}
 		needed.processors = openTo(busy)

@@ -60,6 +60,7 @@ type Guard struct {
 	config   Config
 	listener *listener
 	callers  callers
+	tally    *tally
 	failed   sync.Once
 	closed   chan struct{}
 	// slow has the calls that have not passed at once.
@@ -77,7 +78,7 @@ func Start(config Config) (*Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Guard{config: config, listener: listener, closed: make(chan struct{}), slow: make(chan call), waited: map[uint64]int{}}
+	g := &Guard{config: config, listener: listener, tally: new(tally), closed: make(chan struct{}), slow: make(chan call), waited: map[uint64]int{}}
 	g.callers = callers{dataDir: "/" + config.DataDir + "/", covers: config.Covers, asOwner: config.AsOwner}
 	go g.serve()
 	go g.watch()
@@ -103,7 +104,7 @@ func (g *Guard) serve() {
 	}
 	// Most calls pass with no other goroutine, and no system call that Go's scheduler hears of.
 	quick := judge{Bounds: g.config.Quick, callers: &g.callers, hurries: true}
-	receivers := receivers{listener: g.listener, quick: quick.judge, handOver: g.handOver}
+	receivers := receivers{listener: g.listener, tally: g.tally, quick: quick.judge, handOver: g.handOver}
 	g.fail(fmt.Errorf("receiving PostgreSQL's calls: %w", receivers.run()))
 	close(g.slow)
 	close(g.closed)

@@ -41,8 +41,8 @@ type listener struct {
 	// bell is an epoll instance in Go's poller. The listener itself is not there, since each call would then wake that too.
 	bell  *os.File
 	rings syscall.RawConn
-	// taking is set while one of several receivers takes a call.
-	taking  atomic.Bool
+	// nudges is an eventfd.
+	nudges  int
 	stopped atomic.Bool
 }
 
@@ -73,9 +73,12 @@ func listen() (*listener, error) {
 		return nil, fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
 	}
 	l := &listener{file: os.NewFile(fd, "seccomp"), fd: fd}
+	if l.nudges, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, errors.Join(err, l.file.Close())
+	}
 	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		return nil, errors.Join(err, l.file.Close())
+		return nil, errors.Join(err, l.file.Close(), unix.Close(l.nudges))
 	}
 	_ = unix.SetNonblock(bell, true)
 	l.bell = os.NewFile(uintptr(bell), "bell")
@@ -92,7 +95,7 @@ func (l *listener) stop() {
 // close must follow every other use.
 func (l *listener) close() {
 	l.stop()
-	_ = l.file.Close()
+	_, _ = l.file.Close(), unix.Close(l.nudges)
 }
 
 // ring says whether calls wake Go's poller.
@@ -126,12 +129,12 @@ func ioctl[T any](fd, request uintptr, argument *T) unix.Errno {
 }
 
 // hasCall comes before each request for a call. That blocks whatever the file's mode, and goes on after the signals by which Go stops a thread.
-func (l *listener) hasCall(within time.Duration) bool {
+func (l *listener) hasCall() bool {
 	for {
-		poll, limit := unix.PollFd{Fd: int32(l.fd), Events: unix.POLLIN}, unix.NsecToTimespec(int64(within))
+		poll, limit := unix.PollFd{Fd: int32(l.fd), Events: unix.POLLIN}, unix.Timespec{}
 		_, _, errno := unix.RawSyscall(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&limit)))
 		// A signal shows in either way, and no event would follow for a call that is there already.
-		if errno != unix.EINTR && poll.Revents&unix.POLLERR == 0 || within > 0 {
+		if errno != unix.EINTR && poll.Revents&unix.POLLERR == 0 {
 			return poll.Revents&unix.POLLIN != 0
 		}
 	}
@@ -150,7 +153,7 @@ func (l *listener) take(c *call) (taken bool, _ error) {
 // receive waits in Go's poller for the next call. There must be no other receiver, and the bell must ring.
 func (l *listener) receive(c *call) (err error) {
 	closed := l.rings.Read(func(uintptr) (taken bool) {
-		for !taken && err == nil && l.hasCall(0) {
+		for !taken && err == nil && l.hasCall() {
 			taken, err = l.take(c)
 		}
 		return taken || err != nil
@@ -158,24 +161,23 @@ func (l *listener) receive(c *call) (err error) {
 	return cmp.Or(closed, err)
 }
 
-// await waits in the kernel, unknown to Go's scheduler, and may give up early.
-func (l *listener) await(c *call, within time.Duration, isAlone bool) (taken bool, _ error) {
-	switch {
-	case l.stopped.Load():
-		return false, os.ErrClosed
-	case !l.hasCall(within):
-		return false, nil
-	case isAlone:
-		return l.take(c)
-	case l.taking.Swap(true):
-		yield() // the other may be waiting for this processor
-		return false, nil
+// await waits in the kernel, unknown to Go's scheduler, for a call or a nudge. It may give up early.
+func (l *listener) await(within time.Duration) (hasCall bool) {
+	polls := [2]unix.PollFd{{Fd: int32(l.fd), Events: unix.POLLIN}, {Fd: int32(l.nudges), Events: unix.POLLIN}}
+	limit := unix.NsecToTimespec(int64(within))
+	_, _, _ = unix.RawSyscall(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polls)), uintptr(len(polls)), uintptr(unsafe.Pointer(&limit)))
+	if polls[1].Revents != 0 {
+		l.count(unix.SYS_READ)
 	}
-	defer l.taking.Store(false)
-	if !l.hasCall(0) {
-		return false, nil
-	}
-	return l.take(c)
+	return polls[0].Revents&unix.POLLIN != 0
+}
+
+// nudge ends an await, now or later.
+func (l *listener) nudge() { l.count(unix.SYS_WRITE) }
+
+func (l *listener) count(readOrWrite uintptr) {
+	count := uint64(1)
+	_, _, _ = unix.RawSyscall(readOrWrite, uintptr(l.nudges), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
 
 func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

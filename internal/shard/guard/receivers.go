@@ -1,12 +1,9 @@
 package guard
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/cores"
 )
@@ -16,6 +13,7 @@ import (
 // While they are rare, a goroutine waits in Go's poller, and the node needs no further thread.
 type receivers struct {
 	listener *listener
+	tally    *tally
 	// quick returns the reply to a call that passes at once. All others go to handOver in the end.
 	quick    func(*call) (reply, error)
 	handOver func(*call)
@@ -23,6 +21,9 @@ type receivers struct {
 	// count threads are at work. Those beyond the wanted staff are to end.
 	count  atomic.Int32
 	wanted atomic.Pointer[staff]
+	// A thread must have lineMu to take a call from the kernel, too.
+	lineMu spinLock
+	line   line
 }
 
 // run returns once the listener fails or is stopped.
@@ -34,6 +35,10 @@ func (r *receivers) run() error {
 		r.listener.takeTurns(true)
 		r.lead()
 		r.listener.takeTurns(false)
+		for i := range r.line.calls {
+			r.answer(&r.line.calls[i].call)
+		}
+		r.line = line{}
 	}
 }
 
@@ -46,7 +51,8 @@ func (r *receivers) poll() error {
 		if err := r.listener.receive(c); err != nil {
 			return err
 		}
-		r.answer(c, true)
+		r.tally.note(c.pid)
+		r.answer(c)
 		if time.Since(began) > window {
 			calls, began = 0, time.Now()
 		}
@@ -54,17 +60,21 @@ func (r *receivers) poll() error {
 	return r.listener.ring(false)
 }
 
-// answer gets rid of a call, unless that waits for the disk and may be tried again.
-func (r *receivers) answer(c *call, isLast bool) (isGone bool) {
-	switch result, err := r.quick(c); {
-	case err == nil:
-		r.listener.send(c, result)
-	case errors.Is(err, errCold) && !isLast:
-		return false
-	default:
+// answer gets rid of a call.
+func (r *receivers) answer(c *call) {
+	if err := r.try(c); err != nil {
+		r.tally.of(c.pid).slow.Add(1)
 		r.handOver(c)
 	}
-	return true
+}
+
+// try replies to a call, if that passes at once.
+func (r *receivers) try(c *call) error {
+	result, err := r.quick(c)
+	if err == nil {
+		r.listener.send(c, result)
+	}
+	return err
 }
 
 // lead is the first thread, which starts and ends the others. It leaves any failure for poll to meet.
@@ -76,13 +86,13 @@ func (r *receivers) lead() {
 	t := r.newThread(0)
 	defer t.end()
 	r.count.Store(1)
-	r.wanted.Store(new(r.demand.begin()))
+	r.wanted.Store(new(r.demand.begin(r.tally)))
 	for began := time.Now(); t.step(); {
-		took := time.Since(began)
+		took := t.now.Sub(began)
 		if took < window {
 			continue
 		}
-		wanted := r.demand.fit(took, cores.OpenTo)
+		wanted := r.demand.fit(r.tally, took, cores.OpenTo)
 		if wanted != *r.wanted.Load() {
 			r.wanted.Store(new(wanted))
 		}
@@ -106,62 +116,4 @@ func (r *receivers) help(index int) {
 	defer r.count.Add(-1)
 	for t.step() {
 	}
-}
-
-// thread is one receiver that waits in the kernel.
-type thread struct {
-	*receivers
-	// index is its place in the staff that it last saw.
-	index int
-	staff *staff
-	call  call
-	cold  coldCalls
-	done  func()
-}
-
-func (r *receivers) newThread(index int) *thread {
-	t := &thread{receivers: r, index: index, done: cores.Dedicate()}
-	setTimerSlack(leastRetry / 4)
-	return t
-}
-
-// setTimerSlack says how late the calling thread may wake, or with zero restores the default of 50 µs.
-func setTimerSlack(slack time.Duration) {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
-}
-
-func (t *thread) end() {
-	for i := range t.cold.calls {
-		t.answer(&t.cold.calls[i].call, true)
-	}
-	setTimerSlack(0)
-	t.done()
-}
-
-// step takes one call, if that comes soon. It reports whether the thread is wanted, and the listener works.
-func (t *thread) step() bool {
-	switch wanted := t.wanted.Load(); {
-	case wanted.threads <= t.index:
-		return false
-	case wanted != t.staff: // or else all would gather on one processor, and draw their callers there
-		t.staff = wanted
-		cores.Share(&wanted.processors, t.index, wanted.threads)
-	}
-	c, isAlone := &t.call, t.count.Load() == 1
-	taken, err := t.listener.await(c, t.cold.patience(time.Now(), window), isAlone)
-	if taken {
-		t.demand.note(c.pid)
-		switch {
-		case !t.answer(c, false):
-			if !t.cold.add(c, time.Now()) {
-				t.handOver(c)
-			}
-		case !isAlone:
-			yield() // a call wakes every thread that sleeps, but this one stays on its caller's processor, ready for the next
-		}
-	}
-	if len(t.cold.calls) > 0 {
-		t.cold.retry(time.Now(), t.answer)
-	}
-	return err == nil
 }

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +14,8 @@ import (
 
 func TestThreadsFollowTheCalls(t *testing.T) {
 	var d demand
-	d.begin()
+	var calls tally
+	d.begin(&calls)
 	for _, step := range []struct {
 		name                                string
 		callers, each, windows, wantThreads int
@@ -28,12 +30,30 @@ func TestThreadsFollowTheCalls(t *testing.T) {
 	} {
 		for range step.windows {
 			for i := range step.callers * step.each {
-				d.note(uint32(i % step.callers))
+				calls.note(uint32(i % step.callers))
 			}
-			d.fit(window, func([]int) cores.Set { return cores.Set{1<<6 - 1} })
+			d.fit(&calls, window, func([]int) cores.Set { return cores.Set{1<<6 - 1} })
 		}
 		if d.staff.threads != step.wantThreads {
 			t.Errorf("%s: %d threads, want %d", step.name, d.staff.threads, step.wantThreads)
+		}
+	}
+}
+
+func TestCallerIsFrequentBesideItsLike(t *testing.T) {
+	var d demand
+	var calls tally
+	for _, each := range [][]int{{1000, 500, 20}, {0, 30, 20}} {
+		for pid, count := range each {
+			for range count {
+				calls.note(uint32(pid))
+			}
+		}
+		d.fit(&calls, window, cores.OpenTo)
+		for pid, count := range each {
+			if got := calls.of(uint32(pid)).isFrequent.Load(); got != (count >= slices.Max(each)/2) {
+				t.Errorf("%d calls among %v are frequent: %v", count, each, got)
+			}
 		}
 	}
 }
@@ -50,7 +70,7 @@ const crewPages = 500
 
 func startCrew(t *testing.T, threads, readers int, quick func(*call) (reply, error), handOver func(*call)) *crew {
 	s, started := &scene{t: t, dir: newDataDir(t)}, make(chan struct{})
-	c := &crew{receivers: receivers{quick: quick, handOver: handOver}, t: t, ended: make(chan struct{}, threads)}
+	c := &crew{receivers: receivers{tally: new(tally), quick: quick, handOver: handOver}, t: t, ended: make(chan struct{}, threads)}
 	s.write(table, 0, crewPages, 'x')
 	go func() {
 		defer close(started)
@@ -129,6 +149,11 @@ func TestReadThatWaitsForTheDiskHoldsUpNoOtherAndIsHandedOverInTheEnd(t *testing
 		t.Fatal("the call is kept for good")
 	}
 	c.readers[0].wantNoResult()
+	g := Guard{tally: c.tally}
+	cold, scan := g.Stops(c.readers[0].cmd.Process.Pid), g.Stops(c.readers[1].cmd.Process.Pid)
+	if cold.Slow == 0 || scan.All < crewPages || scan.Slow > cold.Slow {
+		t.Errorf("it has counted %+v for the read from the disk, and %+v for the scan", cold, scan)
+	}
 }
 
 // Each timer here is late by more than the disk takes.
