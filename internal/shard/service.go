@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
+	"github.com/sluicedb/sluice/internal/shard/guard"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/sequence"
@@ -43,6 +44,7 @@ func newPrimary(n *node) service {
 	return primaryService{oracle: ticks, sequences: sequences, spares: spares, keepsFiles: func() bool { return n.postgres.KeepsFiles() }, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Secret: n.Secret,
 		Retention: n.Retention, MaxBackends: n.MaxBackends, Spares: spares,
+		Stops: func(pid int) guard.Stops { return n.postgres.Stops(pid) },
 	})}
 }
 

@@ -35,6 +35,14 @@ func (s *soundness) Guard() (_ GuardState, reason string) {
 	return GuardOn, ""
 }
 
+// Stops is the guard's, or zero without one.
+func (s *soundness) Stops(pid int) guard.Stops {
+	if p := s.running.Load(); p != nil && p.guard != nil {
+		return p.guard.Stops(pid)
+	}
+	return guard.Stops{}
+}
+
 func (s *soundness) noteGuardRefusal(err error) {
 	s.guardRefusal.Store(new(err.Error()))
 	slog.Warn("PostgreSQL runs without the page guard, so a damaged page may be used before it is found", "reason", err)

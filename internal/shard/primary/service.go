@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/overview"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/core"
+	"github.com/sluicedb/sluice/internal/shard/guard"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
@@ -54,6 +55,8 @@ type Config struct {
 	MaxBackends int
 	// Spares are the backends that the member has kept as a standby.
 	Spares *warmup.Spares
+	// Stops counts the calls of a backend that the page guard has held up.
+	Stops func(pid int) guard.Stops
 }
 
 // Term is one run of PostgreSQL as the primary.
