@@ -14,8 +14,8 @@ import (
 const (
 	// sweepers are the runtime's, and the goroutine that asks for the collection.
 	sweepers = 2
-	// The runtime starts once 95% of the room for garbage is used, or after two minutes.
-	fullEnough, oldEnough = 0.9, 110 * time.Second
+	// The runtime starts once 70 to 95% of the room for garbage is used, or after two minutes.
+	fullEnough, oldEnough = 0.65, 110 * time.Second
 	// A heap that fills in less than slowEnough is left to the runtime, which may have begun already.
 	slowEnough = 2 * time.Second
 )

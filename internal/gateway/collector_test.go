@@ -14,8 +14,8 @@ func TestACollectionStartsJustBeforeTheRuntimesOwn(t *testing.T) {
 		due          bool
 	}{
 		{0, 100, 1, false},
-		{30 * time.Second, 900, 1, false},
-		{31 * time.Second, 920, 1, true},
+		{30 * time.Second, 670, 1, false},
+		{31 * time.Second, 700, 1, true},
 		{32 * time.Second, 990, 2, false}, // not swept yet
 		{33 * time.Second, 990, 2, false}, // filling fast
 		{140 * time.Second, 200, 2, false},

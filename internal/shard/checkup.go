@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
@@ -37,24 +38,33 @@ func (n *node) checkUp(ctx context.Context) {
 		if !atWork {
 			continue
 		}
-		began := alarm.Now()
-		if began >= sizesDue {
-			changed = n.postgres.FilesShrank() || changed
-			sizesDue = began + min(checkupShare*(alarm.Now()-began), checkupInterval)
-			if n.postgres.IsBusy() {
-				sizesDue = max(sizesDue, began+busySizesInterval)
-			}
+		now, shrank := alarm.Now(), false
+		if now >= sizesDue {
+			var interval time.Duration
+			shrank, interval = n.measureFiles(ctx)
+			sizesDue = now + interval
 		}
-		if !changed && began < due {
+		if !changed && !shrank && now < due {
 			continue
 		}
-		n.checkOnce(ctx)
-		interval := min(max(checkupInterval, checkupShare*(alarm.Now()-began)), longestInterval)
+		working, checkup := chore.Begin(ctx)
+		n.checkOnce(working)
+		interval := min(max(checkupInterval, checkupShare*checkup.Worked()), longestInterval)
 		if n.postgres.IsBusy() {
 			interval = longestInterval
 		}
-		due = alarm.Now() + interval
+		due = alarm.Now() + chore.Spread(interval)
 	}
+}
+
+// measureFiles also says when to do that again.
+func (n *node) measureFiles(ctx context.Context) (shrank bool, interval time.Duration) {
+	working, measuring := chore.Begin(ctx)
+	if n.postgres.IsBusy() {
+		ctx, interval = working, chore.Spread(busySizesInterval)
+	}
+	shrank = n.postgres.FilesShrank(ctx)
+	return shrank, max(interval, min(checkupShare*measuring.Worked(), checkupInterval))
 }
 
 func (n *node) checkOnce(ctx context.Context) {

@@ -42,7 +42,7 @@ func (e *Extents) EarliestChange(earliest time.Time) time.Time {
 // FilesAhead returns the files that have changed since a time, and have a page from after end.
 func (e *Extents) FilesAhead(ctx context.Context, since time.Time, end wal.LSN, hasChecksums bool) (ahead []string, err error) {
 	e.mu.Lock()
-	err = e.measure(anyFile)
+	err = e.measure(ctx, anyFile)
 	names := slices.Collect(maps.Keys(e.Files))
 	e.mu.Unlock()
 	if err != nil {

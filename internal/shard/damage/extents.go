@@ -1,6 +1,7 @@
 package damage
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -12,10 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -69,7 +70,7 @@ type Extents struct {
 	dir    Dir
 	start  Start
 
-	mu sync.Mutex
+	mu chore.Mutex
 	measurement
 	// changed has each file's change time, which spares reading it again.
 	changed map[string]unix.StatxTimestamp
@@ -95,19 +96,19 @@ func isClientsFile(name string) bool {
 }
 
 // Shrank looks at the sizes of the clients' files, and reports whether Check has one to judge.
-func (e *Extents) Shrank() bool {
+func (e *Extents) Shrank(ctx context.Context) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.measure(isClientsFile) == nil && (len(e.Shrunk) > 0 || e.vanished)
+	return e.measure(ctx, isClientsFile) == nil && (len(e.Shrunk) > 0 || e.vanished)
 }
 
 // measure renews the extents of the wanted files. The caller holds the lock.
-func (e *Extents) measure(wanted func(name string) bool) error {
+func (e *Extents) measure(ctx context.Context, wanted func(name string) bool) error {
 	redo, err := e.dir.Redo()
 	if err != nil {
 		return err
 	}
-	now, err := e.readExtents(wanted)
+	now, err := e.readExtents(ctx, wanted)
 	if err != nil {
 		return err
 	}
@@ -143,7 +144,7 @@ func isRelationFile(name string) bool { return managers[path.Dir(name)] == "" }
 
 func isFirstSegment(name string) bool { return isRelationFile(name) && path.Ext(name) == "" }
 
-func (e *Extents) readExtents(wanted func(name string) bool) (map[string]extent, error) {
+func (e *Extents) readExtents(ctx context.Context, wanted func(name string) bool) (map[string]extent, error) {
 	dirs, err := e.dir.RelationDirs()
 	if err != nil {
 		return nil, err
@@ -160,6 +161,7 @@ func (e *Extents) readExtents(wanted func(name string) bool) (map[string]extent,
 			if !wanted(name) || !measuredFile.MatchString(base) {
 				continue
 			}
+			e.mu.Rest(ctx)
 			file, err := e.readExtent(name)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
@@ -35,7 +36,7 @@ type listedFile struct {
 	closed  bool
 }
 
-func (d Dir) takeInventory(settled uint32) (Inventory, error) {
+func (d Dir) takeInventory(ctx context.Context, settled uint32) (Inventory, error) {
 	taken := Inventory{files: map[string]listedFile{}, settled: settled, known: map[string]bool{}}
 	data, err := d.stat(".")
 	if err != nil {
@@ -43,6 +44,7 @@ func (d Dir) takeInventory(settled uint32) (Inventory, error) {
 	}
 	for _, top := range []string{"base", "global"} {
 		err := fs.WalkDir(d.Root.FS(), d.path(top), func(name string, _ fs.DirEntry, err error) error {
+			chore.Rest(ctx)
 			var file unix.Statx_t
 			if name = strings.TrimPrefix(name, d.Name+"/"); err == nil {
 				file, err = d.stat(name)
@@ -63,11 +65,11 @@ func (d Dir) takeInventory(settled uint32) (Inventory, error) {
 }
 
 // Inventory returns one that serves only for ChangedSince.
-func (d Dir) Inventory() (Inventory, error) { return d.takeInventory(0) }
+func (d Dir) Inventory() (Inventory, error) { return d.takeInventory(context.Background(), 0) }
 
 // Inventory takes a stopped server, and an xid before which every transaction had ended where its replay begins, or zero.
 func (e *Extents) Inventory(settled uint32) (Inventory, error) {
-	taken, err := e.dir.takeInventory(settled)
+	taken, err := e.dir.takeInventory(context.Background(), settled)
 	if err != nil {
 		return taken, err
 	}
@@ -130,7 +132,7 @@ func (d Dir) FindLosses(ctx context.Context, conn *pgconn.PgConn, before Invento
 		return now, lost, xmin.Err
 	}
 	settled, _ := strconv.ParseUint(string(xmin.Rows[0][0]), 10, 64)
-	if now, err = d.takeInventory(uint32(settled)); err != nil {
+	if now, err = d.takeInventory(ctx, uint32(settled)); err != nil {
 		return now, lost, err
 	}
 	// pg_relation_filepath would not use the query's snapshot. A new database's rows have the xids of its template's.

@@ -50,7 +50,7 @@ func (e *Extents) compareWithSaved(ctx context.Context) error {
 	}
 	text, err := e.dir.read(extentsFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return e.measure(anyFile)
+		return e.measure(ctx, anyFile)
 	} else if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (e *Extents) compareWithSaved(ctx context.Context) error {
 	e.Redo, e.Since = e.saved.Redo, e.saved.Since
 	maps.Copy(e.Files, e.saved.Files)
 	maps.Copy(e.Shrunk, e.saved.Shrunk)
-	if err := e.measure(anyFile); err != nil || len(e.Shrunk) == 0 {
+	if err := e.measure(ctx, anyFile); err != nil || len(e.Shrunk) == 0 {
 		return err
 	}
 	// Only relations need the catalog to be judged.
@@ -114,7 +114,7 @@ func (e *Extents) Save(ctx context.Context) error {
 	if redo, err := e.dir.Redo(); err != nil || redo == e.saved.Redo || !e.server.Running() {
 		return err
 	}
-	if err := e.measure(anyFile); err != nil {
+	if err := e.measure(ctx, anyFile); err != nil {
 		return err
 	}
 	redo, files, changed := e.Redo, maps.Clone(e.Files), maps.Clone(e.changed)

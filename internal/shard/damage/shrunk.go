@@ -19,7 +19,7 @@ import (
 // Check condemns the member if a file has shrunk although its relation lasts and the WAL gives no reason.
 func (e *Extents) Check(ctx context.Context, conn *pgconn.PgConn) error {
 	e.mu.Lock()
-	err := e.measure(anyFile)
+	err := e.measure(ctx, anyFile)
 	judged, since := maps.Clone(e.Shrunk), e.Since
 	e.vanished = false
 	e.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 )
 
@@ -107,11 +108,12 @@ func (t *Tracker) withSet(use func()) {
 }
 
 // measure notes the files that are too short, and returns those that are missing.
-func (t *Tracker) measure() (missing []bounds.File) {
+func (t *Tracker) measure(ctx context.Context) (missing []bounds.File) {
 	var files []bounds.File
 	t.withSet(func() { files = t.set.Files() })
 	for _, file := range files {
 		for goesOn := true; goesOn; file = file.Next() {
+			chore.Rest(ctx)
 			goesOn = false
 			t.withSet(func() {
 				loss, err := t.testLength(file, func() (int64, error) { return t.size(file) })()
@@ -133,7 +135,7 @@ func (t *Tracker) CheckLengths(ctx context.Context) error {
 		return err
 	}
 	redo := t.checkpoint().Redo
-	missing := t.measure()
+	missing := t.measure(ctx)
 	var short map[bounds.File]int
 	t.withSet(func() { short = maps.Clone(t.short) })
 	var names []string

@@ -125,7 +125,7 @@ func OpenTracker(server Server, options Options) (_ *Tracker, err error) {
 	if options.Guarded {
 		t.foreseeAll()
 	}
-	t.measure()
+	t.measure(context.Background())
 	t.own = options.Led // its last records may never have been inspected
 	return t, nil
 }

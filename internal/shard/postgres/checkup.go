@@ -45,9 +45,9 @@ func (s *soundness) checkUp(ctx context.Context) (missing string, err error) {
 func (s *soundness) hasOwnWAL() bool { return s.log.Load() != nil || s.exists(ledMark) }
 
 // FilesShrank looks at the sizes of the clients' files, and reports whether a CheckUp has one to judge.
-func (s *soundness) FilesShrank() bool {
+func (s *soundness) FilesShrank(ctx context.Context) bool {
 	p := s.running.Load()
-	return p != nil && p.extents.Shrank()
+	return p != nil && p.extents.Shrank(ctx)
 }
 
 // watchesFiles reports whether a primary stops for a missing file. In a shard of one there is no better copy.
@@ -78,7 +78,7 @@ func lacksDatabase(err error) bool {
 // It makes another if a file has shrunk.
 func (s *soundness) checkReplay(ctx context.Context) error {
 	p := s.running.Load()
-	if state, _ := p.log.current(); !state.readable || p.checked && !s.FilesShrank() {
+	if state, _ := p.log.current(); !state.readable || p.checked && !s.FilesShrank(ctx) {
 		return nil
 	}
 	p.checked = true

@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -31,7 +33,7 @@ var tuned = map[string]string{
 	"work_mem":                   "16MB",
 	"wal_buffers":                "8MB",
 	"checkpoint_timeout":         "15min",
-	"autovacuum_naptime":         "30s",
+	"autovacuum_naptime":         fmt.Sprintf("%.0fs", chore.Spread(36*time.Second).Seconds()),
 	"wal_sender_timeout":         "10s",
 	"wal_receiver_timeout":       "10s",
 	"log_min_error_statement":    "panic", // statements hold users' data

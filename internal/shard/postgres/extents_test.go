@@ -95,7 +95,7 @@ func TestFileCutUnderARunningServerIsDamage(t *testing.T) {
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) v")
 	check(b.follow(a, 2))
 	for _, m := range []*member{b, a} {
-		if m.FilesShrank() {
+		if m.FilesShrank(m.ctx) {
 			t.Fatal("a file shrank by itself")
 		}
 		m.cut(a.fileOf("t"), 2)
@@ -103,7 +103,7 @@ func TestFileCutUnderARunningServerIsDamage(t *testing.T) {
 	if _, err := b.Fence(b.ctx); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the standby's fence gave %v", err)
 	}
-	if !a.FilesShrank() {
+	if !a.FilesShrank(a.ctx) {
 		t.Error("the primary's cut was not seen")
 	}
 	if err := a.CheckUp(a.ctx); !errors.Is(err, ErrDamaged) {
@@ -150,7 +150,7 @@ func TestWhatPostgresShrinksIsNoDamage(t *testing.T) {
 				}
 				check(m.CheckUp(m.ctx))
 				check(m.Damage())
-				if m.FilesShrank() {
+				if m.FilesShrank(m.ctx) {
 					t.Error("a file is still to be judged")
 				}
 			}

@@ -44,7 +44,7 @@ func TestZeroedAndOutdatedPagesAreDamage(t *testing.T) {
 				} else {
 					spoil(a, file, older)
 				}
-				check(poll(a.ctx, func() (bool, error) { return a.FilesShrank() || a.Damage() != nil, nil }))
+				check(poll(a.ctx, func() (bool, error) { return a.FilesShrank(a.ctx) || a.Damage() != nil, nil }))
 				if _, err := a.Fence(a.ctx); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "page ") {
 					t.Errorf("the fence gave %v", err)
 				}

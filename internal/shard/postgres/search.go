@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -105,7 +106,8 @@ func (t *search) run(p *process) {
 		}
 		seen = state.checkpoints
 		t.extents.NoteBounded(t.tracker.Saved())
-		if err := t.extents.Save(ctx); err != nil && ctx.Err() == nil {
+		saving, _ := chore.Begin(ctx)
+		if err := t.extents.Save(saving); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot save the sizes of PostgreSQL's files", "error", err)
 		}
 	}
