@@ -48,6 +48,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
 | | [warm-failover](warm-failover.md) | Why did a stall at the peak feed itself, and a killed primary take a second to be missed? |
 | | [placement](placement.md) | Who moves primaries, and what keeps them from flapping? |
+| | [bulk-work](bulk-work.md) | How fast can a large shard be split, copied and restored, and how does that give way to clients? |
 | | [split](split.md) | How does a shard become two, with one decision and no wrong scan? |
 | Meta nodes | [oracle](oracle.md) | Do ticks come from a leased leader or a leaderless register? |
 | | [meta-restarts](meta-restarts.md) | How does etcd restart on a disk that may be old? |

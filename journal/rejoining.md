@@ -14,7 +14,7 @@ Before 16, `pg_rewind` takes the last checkpoint's timeline for a server's. A me
 | A checkpoint in single-user mode before the rewind | It writes all buffers, and may remove the WAL that the rewind needs. |
 | **Write the recovery position's timeline into the checkpoint's copy in the control file** | Chosen. It is the value that 16 computes, and `pg_rewind` replaces that file. The data counts as empty by then, so a crash in between costs what it did before. |
 
-The first checkpoint is still hurried on 15, which no rewind needs any more. [A patch](variants/first-checkpoint-keeps-its-pace.patch) for e89e25d5 removes that. It compiles, and no test has run with it. Tests may lean on that checkpoint, so it wants a whole run of the gate.
+The first checkpoint is still hurried on 15, once the primary is calm. [A patch](variants/first-checkpoint-keeps-its-pace.patch) for e89e25d5 removes that, and was turned down by reasoning. A rewind's *source* needs a checkpoint on its own timeline too, so the burst would only have moved to the moment of the rejoining, busy or not. Instead a rewind no longer forces a checkpoint on a source that has had one.
 
 The logs of the other six failures are gone. One cause is known from the source and is left: a member that finishes a checkpoint after the fork removes WAL back to that one, and `pg_rewind` needs it from the last common checkpoint. A quarter of `--max-wal-mb` is kept. Keeping a whole cycle would double the WAL on every disk, for a window of a second or two in each cycle.
 
@@ -26,12 +26,39 @@ The member now lists the pages that its own WAL names since its last checkpoint,
 
 We thought of leaving out the pages from before the fork, since replay puts an image over each. But a few records name a page and carry no image.
 
-## What still grows with the data
+## What the former primary reads
 
-A former primary [reads every file that has changed since its last checkpoint](bugs/pages-ahead-of-cut-wal.md), to find pages whose WAL was lost. The other two serve meanwhile. Nothing below was built.
+It [read every file that had changed since its last checkpoint](bugs/pages-ahead-of-cut-wal.md), to find pages whose WAL was lost. Under even writes that is all its data.
+
+Such a page was written after its record, and so after the last commit that the WAL still has. That commit's record has its time. So the member now notes its files' change times before recovery writes any, and reads only the files from 40 ms before that commit on. The more WAL is lost, the earlier the commit, so the damage cannot hide itself.
+
+That rests on one clock. A primary therefore notes its boot, its wall clock's distance from the boot's, and the position since which that has held. All files are read as before after a reboot, after a step of the clock, if the file system has another clock or a coarse one, and if the first recovery is cut short.
+
+**So it still grows with the data after a reboot,** and with a thousand evictions a second it reads some 40 files of 1 GB. The other two members serve meanwhile.
 
 | Idea | Finding |
 | --- | --- |
 | Read only the pages that the bounds name | The pages in question are those of records that are gone. |
-| Read only files that changed after the log's end was last noted | Sound only without a reboot, since times are not synced. With a thousand evictions a second over 500 files, it spares none. |
-| Follow at once, and search beside that | The most promising. Replay has put an image over every page that the surviving WAL names since the checkpoint. So a page is ahead only if its bound lies before that checkpoint, and its position after the old end. The guard and the scrub could test that, and the member would have to store both positions until a round has ended. The catch is an image for a hint, which raises a standby's page and gives no bound. |
+| Go by the mark that a primary writes twice a second | Half a second of evictions touches most files. A commit's time is a hundred times as near, and costs nothing. |
+| Have the guard note the highest position of any page that is written, and sync that first | Exact, and sound after a reboot. But every page's write would be intercepted. Not built. |
+| Follow at once, and search beside that | A page is ahead only if its bound lies before the last checkpoint, and its position after the old end. The guard and the scrub could test that until a round has ended, which takes a day at 500 GB, through further failovers. An image for a hint raises a page and gives no bound, so those would have to be stored too. Not built. |
+
+## A new primary's hot pages
+
+Replay shows a standby only the pages that are written. With the standbys' caches emptied, 3,000 reads a second were still 2.7 s late seven seconds after a failover.
+
+A standby whose data is larger than its buffers now asks its primary each minute which pages it has used more than once, and reads those into the kernel's cache. It reads one at a time, for a quarter of the time, so that its commits' flushes wait behind one read at most.
+
+| Option | Why not |
+| --- | --- |
+| `mincore` on the primary's files | The hottest pages stay in the buffers, and so are the first to leave the kernel's cache. |
+| The reads that the guard sees | The same: it sees the misses. |
+| Run a sample of the reads on the standbys | One in 64 covers little, and costs what the reads do. |
+| `pg_prewarm` into the standby's buffers | Replay pushes them out again. From the kernel's cache a miss costs microseconds. |
+| `POSIX_FADV_WILLNEED` | It floods the disk, and does not renew a page that is already there. |
+
+The list comes from the library of `pg_buffercache`. Without that a standby warns once, and stays cold.
+
+## Many tables
+
+5,000 tables with a key and a text column are 20,000 to 30,000 files. A start looks at each about eight times, and took 1.9 s of a crowded processor on each member before it could stand for election. Taking the inventory asked for each file twice, and two other walks opened each directory on a file's path. Those now take one system call for a file.

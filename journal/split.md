@@ -105,4 +105,4 @@ At 819163b, 36 seeds of that on quiet 8-core machines made 216 splits under 749,
 
 An earlier series had the cluster's ports in the range that the kernel gives to connections. One node that started afresh after a failed attempt found its port taken, and exited. It now waits for the port.
 
-Not measured: a cluster on several machines, and shards of many gigabytes. The deletion runs at about 60 MB a second, and DDL waits for all of it.
+Not measured: a cluster on several machines. [The deletion has been redesigned since](bulk-work.md), for large shards.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,11 +33,13 @@ func BaseName(term uint64, at wal.LSN) string {
 	return unique(fmt.Sprintf("%08X%016X", term, uint64(at))) + ".tar.zst"
 }
 
-// PutBase stores the tar file that take writes. size is from EstimateBase.
-func (s Shard) PutBase(name string, size int64, take func(io.Writer) error) (Base, error) {
+// PutBase stores the tar file that take writes. size is from EstimateBase. Each of the threads takes about 30 MiB.
+func (s Shard) PutBase(name string, size int64, threads int, take func(io.Writer) error) (Base, error) {
 	base := Base{Name: name, Taken: time.Now().UTC().Truncate(time.Second)}
 	err := s.store.write(s.path(baseDir, name), size, func(file io.Writer) error {
-		compressed, err := zstd.NewWriter(file, quick...)
+		compressed, err := zstd.NewWriter(file, slices.Concat(quick, []zstd.EOption{
+			zstd.WithWindowSize(2 << 20), zstd.WithEncoderConcurrency(threads), zstd.WithConcurrentBlocks(threads > 1),
+		})...)
 		if err != nil {
 			return err
 		}
@@ -80,9 +83,20 @@ func (b *Base) readLabel(stream io.Reader) error {
 	}
 }
 
-// CheckBase reads a base backup to its end.
-func (s Shard) CheckBase(base Base) error {
-	return s.ReadBase(base, func(*tar.Reader) error { return nil })
+// CheckBase reads a base backup to its end, and passes its files' contents on.
+func (s Shard) CheckBase(base Base, to io.Writer) error {
+	return s.ReadBase(base, func(files *tar.Reader) error {
+		for buffer := make([]byte, 256<<10); ; {
+			if _, err := files.Next(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if _, err := io.CopyBuffer(to, files, buffer); err != nil {
+				return err
+			}
+		}
+	})
 }
 
 // Precedes reports whether a base backup needs anything that is removed once all points rest on another.

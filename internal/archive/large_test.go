@@ -266,7 +266,7 @@ func TestABaseBackupThatCannotFitIsNotBegun(t *testing.T) {
 	onDisk, err := Dir(t.TempDir()).Prepare(0)
 	check(t, err)
 	for _, shard := range []Shard{inBucket, onDisk} {
-		_, err := shard.PutBase("name", 1<<60, func(io.Writer) error { return errors.New("it was begun") })
+		_, err := shard.PutBase("name", 1<<60, 2, func(io.Writer) error { return errors.New("it was begun") })
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Error(err)
 		}

@@ -18,14 +18,14 @@ func Dedicate() (done func()) {
 	id := unix.Gettid()
 	mu.Lock()
 	defer mu.Unlock()
-	others := runtime.GOMAXPROCS(0) - len(dedicated)
+	others := ownThreads()
 	dedicated[id] = threadTime(id)
 	setThreads(others)
 	_ = unix.SchedSetaffinity(id, All)
 	return func() {
 		mu.Lock()
 		defer mu.Unlock()
-		others := runtime.GOMAXPROCS(0) - len(dedicated)
+		others := ownThreads()
 		delete(dedicated, id)
 		setThreads(others)
 		if set := place.Load(); set != nil {
@@ -60,7 +60,25 @@ func Share(of *Set, index, shares int) {
 }
 
 // setThreads takes the number of those that are not dedicated. It and dedicatedTime need mu.
-func setThreads(count int) { runtime.GOMAXPROCS(count + len(dedicated)) }
+func setThreads(count int) { runtime.GOMAXPROCS(count + len(dedicated) + added) }
+
+func ownThreads() int { return runtime.GOMAXPROCS(0) - len(dedicated) - added }
+
+// added counts the threads of AddThreads. It needs mu.
+var added int
+
+// AddThreads gives the process more until done is called. It is for long work on a node that does not Adjust, and so has one.
+func AddThreads(more int) (done func()) {
+	add := func(more int) {
+		mu.Lock()
+		defer mu.Unlock()
+		own := ownThreads()
+		added += more
+		setThreads(own)
+	}
+	add(more)
+	return func() { add(-more) }
+}
 
 // dedicatedTime returns how long those threads have run since it was last called.
 func dedicatedTime() (total time.Duration) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,8 +39,7 @@ func (m *Member) fetch(patience time.Duration) error {
 	}
 	m.fetched.Store(0)
 	m.replayed.Store(0)
-	// A node has one thread until it serves.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threads, cores.MaxThreads)))
+	defer cores.AddThreads(min(threads, cores.MaxThreads) - 1)()
 	fetches, ctx := errgroup.WithContext(m.ctx)
 	part, place := m.plan.Archive.Shard(m.shard).Patient(ctx, patience), m.plan.Place
 	term, err := part.Term(place.Timeline)

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/archive"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/backup"
@@ -27,6 +28,8 @@ const (
 	methodBase = "archive.base"
 	// basePatience is how long an outage of an object store may last before it costs a base backup that is under way.
 	basePatience = 5 * time.Minute
+	// baseThreads compress about as fast as PostgreSQL sends.
+	baseThreads = 4
 )
 
 // cutter is set while this process is the primary of shard 0, and has an archive.
@@ -210,11 +213,16 @@ func (n *node) storeBase(ctx context.Context, part archive.Shard, request baseRe
 		return archive.Base{}, err
 	}
 	part = part.Patient(ctx, basePatience)
-	base, err := part.PutBase(request.Name, size, func(w io.Writer) error {
+	threads := 1
+	if !n.postgres.Throttle.IsHolding() {
+		threads = min(baseThreads, cores.MaxThreads)
+		defer cores.AddThreads(threads)()
+	}
+	base, err := part.PutBase(request.Name, size, threads, func(w io.Writer) error {
 		return cmp.Or(n.postgres.WriteBase(ctx, w), fit())
 	})
 	if err == nil {
-		err = part.CheckBase(base)
+		err = part.CheckBase(base, n.postgres.Throttle.Writer(ctx, io.Discard))
 	}
 	base.Checked = err == nil
 	return base, err

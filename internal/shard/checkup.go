@@ -127,11 +127,11 @@ func (n *node) checkBeforeServing(ctx context.Context) (sound func() bool, finis
 }
 
 // vouch has nothing to look for on a shard's only member.
-func (n *node) vouch(ctx context.Context) error {
+func (n *node) vouch(ctx context.Context, files ...string) error {
 	if n.size == 1 {
 		return nil
 	}
-	err := n.postgres.Vouch(ctx)
+	err := n.postgres.VouchForReads(ctx, files)
 	n.stopIfHollow(err)
 	return err
 }

@@ -190,7 +190,9 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	if options.Replicated {
 		options.AskOthers = n.askAboutPage
 	}
-	server, err := postgres.Open(ctx, options)
+	var server *postgres.Server
+	options.Throttle = n.newThrottle(func() bool { return server.IsBusy() })
+	server, err = postgres.Open(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func (n *node) watchStandby(ctx context.Context, task election.Task, upstream po
 	defer cancel()
 	asking.Go(func() { n.watchLag(ctx, task.Leader, slot) })
 	asking.Go(func() { n.keepSpares(ctx, task.Leader) })
+	go n.postgres.KeepWarm(ctx, upstream) // a failover must not wait for its reads
 	var caughtUp atomic.Bool
 	asking.Go(func() {
 		if n.askLeader(ctx, task.Leader, methodReplay, question, &struct{}{}) == nil {

@@ -284,7 +284,7 @@ func (n *node) serve(ctx context.Context, group *errgroup.Group, task election.T
 	return n.service.Serve(ctx, primary.Term{
 		Number: task.Term, DataDir: n.postgres.DataDir(), Snapshots: n.postgres.Snapshots(),
 		Log: n.postgres.Log(), Dial: n.postgres.Dial, Leased: leased, Rounds: n.startRounds(ctx, task.Term), AwaitBarrier: awaitBarrier, Ready: ready,
-		Sound: sound, Vouch: n.vouch, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead, KeepsCatalog: !n.installs.Load(),
+		Sound: sound, Vouch: n.vouch, Throttle: n.postgres.Throttle, ShowsCut: n.postgres.ShowsCut, FirstDead: n.postgres.FirstDead, KeepsCatalog: !n.installs.Load(),
 		DeadWorker: n.postgres.DeadWorker, Room: func() room.Level { return room.Level(level.Load()) },
 	})
 }
@@ -299,7 +299,7 @@ func (n *node) prepareForRejoins(ctx context.Context, term uint64) {
 			slog.Warn("cannot keep WAL for a member", "member", n.peer(i).Name, "error", err)
 		}
 	}
-	// Before 16, pg_rewind takes a member's timeline from its last checkpoint. A rewind now mends that itself; see journal/rejoining.md.
+	// A rewind would otherwise force this checkpoint, at whatever moment it comes; see journal/rejoining.md.
 	if n.size > 1 && n.postgres.Install.Version < 16 {
 		_ = n.postgres.CheckpointWhenCalm(ctx)
 	}

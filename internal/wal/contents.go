@@ -1,5 +1,7 @@
 package wal
 
+import "time"
+
 // This file reads what records say of transactions and files. The layouts are the same in 15 to 18 unless a version is asked for.
 
 // Words reads a record's data, four bytes at a time. Beyond its end it gives zeros.
@@ -84,6 +86,15 @@ func EachPrepared(state []byte, visit func(xid uint32)) {
 func (r *Record) Commits() bool {
 	const commit, commitPrepared = 0x00, 0x30
 	return r.Manager == TransactionManager && (r.Info&transactionOperation == commit || r.Info&transactionOperation == commitPrepared)
+}
+
+// CommitTime returns the time that a commit's backend read just before it made the record.
+func (r *Record) CommitTime() (_ time.Time, ok bool) {
+	const unixTimeOf2000 = 946_684_800_000_000
+	if !r.Commits() || len(r.Data) < 8 {
+		return time.Time{}, false
+	}
+	return time.UnixMicro(unixTimeOf2000 + int64(order.Uint64(r.Data))), true
 }
 
 // Aborts is the other way for a record to end a transaction.

@@ -44,7 +44,7 @@ func TestCopiesOfPlainTablesAreStraysToo(t *testing.T) {
 		"CREATE TABLE notes (kind int REFERENCES kinds ON UPDATE CASCADE)", "INSERT INTO notes VALUES (1), (2)")
 	finish := c.SplitAndHold(t, 0)
 	s.RunEach("DELETE FROM notes WHERE kind = 2", "INSERT INTO kinds VALUES (3)", "SET lock_timeout = '200ms'")
-	s.Fails("55P03", "DELETE FROM kinds WHERE id = 2", "UPDATE kinds SET id = 4 WHERE id = 1", "CREATE TABLE later ()")
+	s.Fails("55P03", "DELETE FROM kinds WHERE id = 2", "UPDATE kinds SET id = 4 WHERE id = 1", "CREATE INDEX ON notes (kind)")
 	deleted := c.Session(t, 1).Start("DELETE FROM kinds WHERE id = 2")
 	finish()
 	if got, err := deleted(); got != "DELETE 1" {
@@ -287,4 +287,24 @@ func TestASplitSaysHowLongAWriteWaitedForItsDeletion(t *testing.T) {
 	if !regexp.MustCompile(`waited up to [0-9.]+ s`).MatchString(said.String()) {
 		t.Errorf("the command said:\n%s", &said)
 	}
+}
+
+// The rows arrive in a table that the deletion has been through, while it waits in the next.
+func TestTheDeletionGoesBackToPagesThatHaveGotRows(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, obstacle, mover := c.Session(t, 0), behind(t, c, 0), behind(t, c, 0)
+	s.RunEach("CREATE TABLE first (id text); CREATE TABLE second (id text)", "SELECT create_distributed_table('first', 'id'), create_distributed_table('second', 'id')",
+		"INSERT INTO first SELECT generate_series(1, 98) UNION ALL SELECT NULL", "INSERT INTO first VALUES (''), ('é  ')", "INSERT INTO second SELECT generate_series(1, 999)")
+	obstacle.Run("BEGIN; SELECT FROM public.second FOR SHARE")
+	finished := make(chan error, 1)
+	go func() {
+		_, err := trySplit(c, 0)
+		finished <- err
+	}()
+	mover.Await("t", "SELECT count(*) < 101 FROM public.first")
+	mover.Run("INSERT INTO public.first SELECT g FROM generate_series(1, 98) g WHERE sluice.shard_of(g::text) = 1")
+	obstacle.Run("ROLLBACK")
+	testcluster.Check(t, <-finished)
+	s.Want("101; 1; 1; 1", "SELECT count(*) FROM first; SELECT count(*) FROM first WHERE id IS NULL; SELECT count(*) FROM first WHERE id = ''; SELECT count(*) FROM first WHERE id = 'é  '")
 }

@@ -34,7 +34,6 @@ BEGIN
   IF sluice.own_shard() <> 0 AND (kind = 'block' OR statement <> '') THEN
     PERFORM sluice.show_identities(CASE WHEN kind <> 'block' THEN statement END);
   END IF;
-  UPDATE sluice.layout SET halves = '{}' WHERE halves <> '{}'; -- DDL has waited for a split to finish
   PERFORM sluice.show_caches();
   IF kind NOT IN ('statement', 'rehearsal') THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.

@@ -19,6 +19,7 @@ BEGIN
     description = jsonb_set(description, '{OIDs}', (description -> 'OIDs') || (description -> 'OIDs' -> parent))
   WHERE key LIKE 't%' AND description ? 'OIDs';
   PERFORM sluice.compile_layout(), sluice.allow_for_strays();
+  INSERT INTO sluice.unswept SELECT sluice.copied_tables() WHERE layout.shard IN (parent, child) ON CONFLICT DO NOTHING;
 END $$;
 
 -- The split's transaction runs this on every old shard.
@@ -38,6 +39,13 @@ BEGIN
   IF NOT FOUND THEN
     PERFORM sluice.refuse('another split has committed since', 'It will end both.');
   END IF;
+END $$;
+
+-- So does DDL that has waited for the deletion, since the command may have been interrupted.
+CREATE FUNCTION sluice.forget_halves(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.layout SET halves = '{}';
 END $$;
 
 -- That condition, with the range that the scan was planned for: a further split must not change it while the scan runs.
@@ -74,23 +82,65 @@ BEGIN
   END IF;
 END $$;
 
--- The tables that may have another shard's rows. A child of shard 0 has copies of the plain tables and materialized views too.
-CREATE FUNCTION sluice.stray_tables() RETURNS TABLE (target oid, pages bigint) LANGUAGE sql AS $$
-  SELECT c.oid, pg_relation_size(c.oid) / current_setting('block_size')::bigint
-  FROM pg_class c JOIN sluice.user_schemas s ON s.oid = relnamespace LEFT JOIN sluice.shard_keys ON relation = c.oid
-  WHERE relkind IN ('r', 'm') AND pg_relation_size(c.oid) > 0 AND (relation IS NOT NULL OR sluice.own_shard() <> 0
+-- The tables in which a split leaves another shard's rows. A child of shard 0 has copies of the plain tables and materialized views too.
+CREATE FUNCTION sluice.copied_tables() RETURNS SETOF oid LANGUAGE sql AS $$
+  SELECT c.oid FROM pg_class c JOIN sluice.user_schemas s ON s.oid = relnamespace LEFT JOIN sluice.shard_keys ON relation = c.oid
+  WHERE relkind IN ('r', 'm') AND (relation IS NOT NULL OR (SELECT shard FROM sluice.layout) <> 0
     AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = c.oid AND classoid = 'pg_class'::regclass)
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'))
-  UNION ALL SELECT oid, pg_relation_size(oid) / current_setting('block_size')::bigint FROM sluice.key_entries WHERE pg_relation_size(oid) > 0;
+  UNION ALL SELECT oid FROM sluice.key_entries;
 $$;
 
--- The parent deletes the child's range, and the child all else. So a row that lay on the wrong shard stays on one half.
-CREATE FUNCTION sluice.stray_condition(target oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce((SELECT format('%s OPERATOR(pg_catalog.%s) %s', sluice.row_shard(quote_ident(attname), atttypid),
-      CASE WHEN shard = halves[1] THEN '=' ELSE '<>' END, CASE WHEN shard = halves[1] THEN halves[2] ELSE shard END)
-    FROM (SELECT relation, attname, atttypid FROM sluice.shard_keys UNION ALL SELECT oid, 'digest', 'uuid'::regtype FROM sluice.key_entries) AS keys, sluice.layout
-    WHERE relation = target), 'true');
+-- SQL for the text that is hashed to place a row, or NULL if all the table's rows belong to shard 0.
+CREATE FUNCTION sluice.placing_text(target oid) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format(CASE WHEN (sluice.base_type(atttypid, -1)).is_enum THEN 'sluice.key_text(sluice.enum_label(%I))' ELSE 'sluice.key_text(%I)' END, attname)
+  FROM (SELECT relation, attname, atttypid FROM sluice.shard_keys UNION ALL SELECT oid, 'digest', 'uuid'::regtype FROM sluice.key_entries) AS keys
+  WHERE relation = target;
 $$;
+
+-- Those that still have some, smallest first.
+CREATE FUNCTION sluice.stray_tables() RETURNS TABLE (target oid, pages bigint, keyed boolean) LANGUAGE sql AS $$
+  SELECT relation, coalesce(pg_relation_size(relation), 0) / current_setting('block_size')::bigint, sluice.placing_text(relation) IS NOT NULL
+  FROM sluice.unswept WHERE relation IN (SELECT sluice.copied_tables()) ORDER BY 2, 1;
+$$;
+
+-- How many rows and index entries this backend has lately read of each table that still has strays.
+CREATE FUNCTION sluice.stray_reads() RETURNS jsonb LANGUAGE sql AS $$
+  SELECT coalesce(jsonb_object_agg(relation, sluice.rows_read(relation)), '{}') FROM sluice.unswept;
+$$;
+
+CREATE FUNCTION sluice.rows_read(target oid) RETURNS bigint LANGUAGE sql AS $$
+  SELECT pg_stat_get_xact_tuples_returned(target) + (SELECT coalesce(sum(pg_stat_get_xact_tuples_returned(indexrelid)), 0)::bigint FROM pg_index WHERE indrelid = target);
+$$;
+
+-- Whether any of these tables, in a JSON array of names, may show the caller's snapshot strays of the split into so many shards.
+CREATE FUNCTION sluice.has_strays(shards integer, tables jsonb, token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM set_config('sluice.stray_reads', sluice.stray_reads()::text, true);
+  RETURN (SELECT cardinality(starts) FROM sluice.layout) <> shards
+    OR EXISTS (SELECT FROM sluice.unswept WHERE relation IN (SELECT to_regclass(jsonb_array_elements_text(tables))));
+END $$;
+
+-- Whether the transaction has read a table with strays since that call.
+CREATE FUNCTION sluice.has_read_strays(token bytea) RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN EXISTS (SELECT FROM jsonb_each(sluice.backend_setting('sluice.stray_reads', false)::jsonb) WHERE sluice.rows_read(key::oid) > value::bigint);
+END $$;
+
+-- Keeps DDL from a table until the transaction ends. A materialized view takes no LOCK, and DDL leaves one with strays alone.
+CREATE FUNCTION sluice.hold_table(target oid, mode text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  name text := target::regclass;
+BEGIN
+  IF (SELECT relkind FROM pg_class WHERE oid = target) = 'r' THEN
+    EXECUTE format('LOCK ONLY %s IN %s MODE', name, mode);
+  END IF;
+  IF to_regclass(name) IS DISTINCT FROM target THEN
+    RAISE undefined_table USING MESSAGE = format('the table %s has been renamed or dropped', name);
+  END IF;
+END $$;
 
 -- Empties a table that has only strays, in a time that does not follow its size. It leaves to delete_strays one that is
 -- in use, and one whose indexes could not be made anew without running users' code.
@@ -101,6 +151,7 @@ BEGIN
   IF EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) THEN
     RETURN;
   END IF;
+  PERFORM sluice.hold_table(target, 'ACCESS EXCLUSIVE');
   dressed := sluice.seize_class(target);
   UPDATE pg_class SET relkind = 'r', relhastriggers = false WHERE oid = target; -- which hides foreign keys too
   EXECUTE format('TRUNCATE ONLY %s', target::regclass);
@@ -109,33 +160,59 @@ EXCEPTION WHEN lock_not_available THEN
   RETURN;
 END $$;
 
--- Deletes the strays in some pages of such a table, and returns their number. DDL waits for the deletion, so nobody could mend
--- code that makes it fail. It therefore runs none: the table is shown to this transaction without whatever may call any.
-CREATE FUNCTION sluice.delete_strays(target oid, first bigint, beyond bigint) RETURNS bigint LANGUAGE plpgsql
-  SET session_replication_role = replica SET constraint_exclusion = off AS $$
+-- The deletion runs no user's code, which could fail for ever. So its transactions see a table without whatever may call any,
+-- until dress_table. The rest is in the settings of their sessions; see package sweep. This returns NULL if there is nothing to hide.
+CREATE FUNCTION sluice.undress_table(target oid) RETURNS pg_class LANGUAGE plpgsql AS $$
 DECLARE
   dressed pg_class;
-  statistics oid[];
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND (relhasrules OR relkind <> 'r'))
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R'))
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+    AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL) THEN
+    RETURN NULL;
+  END IF;
+  dressed := sluice.seize_class(target);
+  UPDATE pg_statistic_ext SET stxrelid = 0 WHERE stxrelid = target;
+  UPDATE pg_class SET relkind = 'r', relhasrules = false, relhastriggers = false, relhasindex = false, relispopulated = true WHERE oid = target;
+  RETURN dressed;
+END $$;
+
+CREATE FUNCTION sluice.dress_table(dressed pg_class) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF dressed.oid IS NOT NULL THEN
+    UPDATE pg_statistic_ext SET stxrelid = dressed.oid WHERE stxrelid = 0;
+    UPDATE pg_class SET relkind = dressed.relkind, relhasrules = dressed.relhasrules, relhastriggers = dressed.relhastriggers,
+      relhasindex = dressed.relhasindex, relispopulated = dressed.relispopulated WHERE oid = dressed.oid;
+  END IF;
+END $$;
+
+-- Lists the rows in some pages, for the node to hash: PostgreSQL takes ten times as long for that. Each has six bytes in places.
+-- In keys a zero byte follows its placing text, which is the byte 255 if that is NULL. The table must still have this file.
+CREATE FUNCTION sluice.list_keys(target oid, file oid, first bigint, beyond bigint, OUT places bytea, OUT keys bytea) LANGUAGE plpgsql AS $$
+DECLARE
+  dressed pg_class;
+BEGIN
+  PERFORM sluice.hold_table(target, 'ROW EXCLUSIVE');
+  IF pg_relation_filenode(target) <> file THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = format('the table %s has been rewritten', target::regclass);
+  END IF;
+  dressed := sluice.undress_table(target);
+  EXECUTE format($sql$SELECT string_agg(tidsend(ctid), ''), string_agg(coalesce(textsend(%s), '\xff'), '\x00') || '\x00'::bytea
+    FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)'$sql$, coalesce(sluice.placing_text(target), 'NULL'), target::regclass, first, beyond) INTO places, keys;
+  PERFORM sluice.dress_table(dressed);
+END $$;
+
+-- Follows that in its transaction, and returns how many of the rows were still in their places.
+CREATE FUNCTION sluice.delete_strays(target oid, places tid[]) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  dressed pg_class := sluice.undress_table(target);
   deleted bigint;
 BEGIN
-  SET LOCAL synchronous_commit = off; -- end_sweep's commit flushes them all
-  IF (SELECT relhasrules FROM pg_class WHERE oid = target)
-    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R'))
-    OR EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
-    OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL) THEN
-    dressed := sluice.seize_class(target);
-  END IF;
-  statistics := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = dressed.oid);
-  UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics);
-  UPDATE pg_class SET relkind = 'r', relhasrules = false, relhastriggers = false, relhasindex = false, relispopulated = true WHERE oid = dressed.oid;
-
-  deleted := sluice.run_as_owner(target, format($sql$WITH gone AS (DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.>=) '(%s,0)'::pg_catalog.tid
-      AND ctid OPERATOR(pg_catalog.<) '(%s,0)'::pg_catalog.tid AND %s RETURNING 1) SELECT pg_catalog.count(*) FROM gone$sql$,
-    target::regclass, first, beyond, sluice.stray_condition(target)), 'pg_catalog');
-
-  UPDATE pg_statistic_ext SET stxrelid = target WHERE oid = ANY (statistics);
-  UPDATE pg_class SET relkind = dressed.relkind, relhasrules = dressed.relhasrules, relhastriggers = dressed.relhastriggers,
-    relhasindex = dressed.relhasindex, relispopulated = dressed.relispopulated WHERE oid = dressed.oid;
+  -- The subquery spares the planner an estimate for each place.
+  EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ((SELECT $1)::tid[]) AND tableoid = $2', target::regclass) USING places, target;
+  GET DIAGNOSTICS deleted = ROW_COUNT;
+  PERFORM sluice.dress_table(dressed);
   RETURN deleted;
 END $$;
 
@@ -150,6 +227,7 @@ BEGIN
     DELETE FROM pg_description WHERE classoid = 'pg_largeobject'::regclass;
     DELETE FROM pg_shdepend WHERE classid = 'pg_largeobject'::regclass;
   END IF;
+  DELETE FROM sluice.unswept;
   UPDATE sluice.layout SET strays = false;
   PERFORM sluice.allow_for_strays();
 END $$;
@@ -161,5 +239,5 @@ BEGIN
   INSERT INTO sluice.first_split VALUES (leave_for_child.remakings);
 END $$;
 
-REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard(integer, bytea), sluice.stray_tables, sluice.stray_condition, sluice.truncate_strays,
-  sluice.delete_strays, sluice.end_sweep FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION sluice.split_layout, sluice.become_shard(integer, bytea), sluice.copied_tables, sluice.placing_text, sluice.stray_tables,
+  sluice.stray_reads, sluice.rows_read, sluice.hold_table, sluice.truncate_strays, sluice.undress_table, sluice.dress_table, sluice.list_keys, sluice.delete_strays(oid, tid[]), sluice.end_sweep FROM PUBLIC;

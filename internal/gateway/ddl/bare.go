@@ -62,8 +62,10 @@ func (c *change) runIn(t *txn.Txn, options txn.Options, work func(*change) error
 		options.ID.Key = options.ID.WithPID(c.Options.ID.PID())
 	}
 	t.Begin(options)
-	for {
-		err := work(&change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, runner: c.runner, before: c.before, after: c.before, unchecked: true})
+	for siftedAt := c.siftedAt; ; {
+		own := &change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, runner: c.runner, before: c.before, after: c.before, unchecked: true, siftedAt: siftedAt}
+		err := work(own)
+		siftedAt = own.siftedAt
 		if err == nil {
 			err = t.Commit()
 		}

@@ -21,6 +21,8 @@ type change struct {
 	locked, unchecked bool
 	// shards is how many the statement set out to reach, until the lock tells. A split could add one meanwhile.
 	shards int
+	// siftedAt, if not zero, is the number of shards at which the statement was shown to keep away from a split's strays.
+	siftedAt int
 	// took has the locks that it has added on shard 0, and holds all that the transaction has there.
 	took, holds []Lock
 	// narrow says that the shards are told which tables it concerns, and not left to assume the worst (extent.go).
@@ -117,22 +119,26 @@ func (c *change) lockThen(statements ...shardwire.Statement) ([][]reply, error) 
 	}
 	c.Txn.Record()
 	had := c.locked || c.before.Changed
-	if c.locked, c.shards = true, 0; had {
+	if c.locked = true; had {
+		c.shards = 0
 		return c.send(first, statements...)
 	}
-	// DDL waits on the halves of a split until they are tidy, and must not keep tables locked on shard 0 meanwhile.
+	// DDL that waits on the halves of a split must not keep tables locked on shard 0 meanwhile.
 	if err := c.do(c.before.Halves, sql("SELECT")); err != nil {
 		return nil, err
 	}
 	lock := privileged("lock_schema", c.since())
 	lock.Access.Row = schemaTurn
 	replies, err := c.send(first, append([]shardwire.Statement{lock}, statements...)...)
-	if err != nil {
+	if c.shards = 0; err != nil {
 		return nil, err
 	}
-	c.before, err = c.before.Apply([]byte(replies[0][0].value()), false)
+	known := c.before
+	if c.before, err = known.Apply([]byte(replies[0][0].value()), false); err != nil {
+		return nil, err
+	}
 	c.after = c.before
-	return replies[1:], err
+	return replies[1:], c.stillPassesStrays(known)
 }
 
 func (c *change) since() string { return strconv.FormatUint(c.before.Revision(), 10) }
@@ -235,7 +241,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 		return err
 	}
 	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups, c.declareExtent,
-		c.replaceRows, c.repair, c.keepDerived, c.keepGlobalKeys, c.dropSwapped} {
+		c.replaceRows, c.repair, c.keepDerived, c.keepGlobalKeys, c.dropSwapped, c.forgetHalves} {
 		if err := step(); err != nil {
 			return err
 		}

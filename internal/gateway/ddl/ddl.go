@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // Statement is one statement, with what it needs from its session.
@@ -72,6 +73,8 @@ type Runner struct {
 	locks *advisory.Keeper
 	// unswept says that some shard may have scaffolds that shard 0 does not show.
 	unswept atomic.Bool
+	// metStrays is the last transaction that was let past a split's deletion, and should not have been.
+	metStrays atomic.Pointer[txid.ID]
 }
 
 // NewRunner returns a Runner.
@@ -96,7 +99,13 @@ func (r *Runner) Run(s Statement) (Result, error) {
 		return Result{}, err
 	}
 	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
-	err := c.run()
+	err := c.passStrays()
+	if err == nil {
+		err = c.run()
+	}
+	if err == nil {
+		err = c.checkStraysUnread()
+	}
 	if err == nil {
 		err = c.announceDDL()
 	}

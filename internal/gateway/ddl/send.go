@@ -70,6 +70,7 @@ func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Stateme
 		s.Access.Proof, s.Access.Mode, s.Access.Keys.All = shardwire.Proved, shardwire.AccessExclusive, true
 		s.Access.Sequences |= shardwire.Draws
 	}
+	s.Access.Care |= shardwire.If(c.isSifted(), shardwire.Sifted)
 	if shard != 0 && len(s.ParamTypes) > 0 {
 		types := make([]uint32, len(s.ParamTypes))
 		for i, oid := range s.ParamTypes {

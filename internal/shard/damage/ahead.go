@@ -39,8 +39,21 @@ func (e *Extents) EarliestChange(earliest time.Time) time.Time {
 	return earliest
 }
 
-// FilesAhead returns the files that have changed since a time, and have a page from after end.
-func (e *Extents) FilesAhead(ctx context.Context, since time.Time, end wal.LSN, hasChecksums bool) (ahead []string, err error) {
+// ChangeTimes returns those of the latest measurement.
+func (e *Extents) ChangeTimes() map[string]time.Time {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	times := make(map[string]time.Time, len(e.Files))
+	for name := range e.Files {
+		if at, known := e.changed[name]; known {
+			times[name] = time.Unix(at.Sec, int64(at.Nsec))
+		}
+	}
+	return times
+}
+
+// FilesAhead returns the files that have changed since a time, are not spared, and have a page from after end.
+func (e *Extents) FilesAhead(ctx context.Context, since time.Time, isSpared func(name string) bool, end wal.LSN, hasChecksums bool) (ahead []string, err error) {
 	e.mu.Lock()
 	err = e.measure(ctx, anyFile)
 	names := slices.Collect(maps.Keys(e.Files))
@@ -76,7 +89,7 @@ func (e *Extents) FilesAhead(ctx context.Context, since time.Time, end wal.LSN, 
 			names = append(names, name+visibilityMap)
 		}
 	}
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, isSpared) {
 		switch found, err := isAhead(name); {
 		case found:
 			ahead = append(ahead, strings.TrimSuffix(name, visibilityMap))

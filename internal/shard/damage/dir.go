@@ -49,6 +49,12 @@ func (d Dir) stat(name string) (stat unix.Statx_t, err error) {
 	return stat, err
 }
 
+// Size takes one system call, where the Root would take several.
+func (d Dir) Size(name string) (int64, error) {
+	stat, err := d.stat(name)
+	return int64(stat.Size), err
+}
+
 // isClosed reports whether a file's mode or owner shuts out the owner of the data directory.
 func isClosed(file, data unix.Statx_t) bool {
 	const readAndWrite = 0o600

@@ -95,6 +95,16 @@ func isClientsFile(name string) bool {
 	return strings.HasPrefix(name, "base/") && number >= firstNormalOID
 }
 
+// Pages returns how many all files had at the latest measurement.
+func (e *Extents) Pages() (pages int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, file := range e.Files {
+		pages += int(file.Pages)
+	}
+	return pages
+}
+
 // Shrank looks at the sizes of the clients' files, and reports whether Check has one to judge.
 func (e *Extents) Shrank(ctx context.Context) bool {
 	e.mu.Lock()

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -42,23 +41,24 @@ func (d Dir) takeInventory(ctx context.Context, settled uint32) (Inventory, erro
 	if err != nil {
 		return Inventory{}, err
 	}
-	for _, top := range []string{"base", "global"} {
-		err := fs.WalkDir(d.Root.FS(), d.path(top), func(name string, _ fs.DirEntry, err error) error {
-			chore.Rest(ctx)
-			var file unix.Statx_t
-			if name = strings.TrimPrefix(name, d.Name+"/"); err == nil {
-				file, err = d.stat(name)
-			}
-			if err == nil {
-				taken.files[name] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime, isClosed(file, data)}
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
+	// fs.WalkDir would ask for each file twice.
+	for left := []string{"base", "global"}; len(left) > 0; left = left[1:] {
+		chore.Rest(ctx)
+		name := left[0]
+		file, err := d.stat(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		var entries []string
+		if err == nil && file.Mode&unix.S_IFMT == unix.S_IFDIR {
+			entries, err = d.names(name)
+		}
 		if err != nil {
 			return Inventory{}, err
+		}
+		taken.files[name] = listedFile{file.Ino, file.Btime, file.Size, file.Ctime, isClosed(file, data)}
+		for _, entry := range entries {
+			left = append(left, name+"/"+entry)
 		}
 	}
 	return taken, nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
+	"github.com/sluicedb/sluice/internal/throttle"
 )
 
 // The scrub reads the files of relations and logs again and again, checks their pages, and shows them to the tracker.
@@ -56,6 +57,7 @@ type Scrub struct {
 	requests chan request
 	waiting  []request
 	hurried  bool
+	worker   *throttle.Worker
 	// only, if not nil, has the pages to which that pass keeps.
 	only Parts
 }
@@ -103,6 +105,7 @@ func (c *Scrub) run(ctx context.Context, passed chan<- struct{}) {
 		c.rest(ctx, alarm.Pulse())
 		served := c.waiting
 		c.waiting, c.hurried, c.only = nil, len(served) > 0, partsOf(served)
+		c.worker = c.tracker.options.Throttle.Begin()
 		maps.DeleteFunc(c.readings, func(name string, _ reading) bool { return c.hurried && c.covers(name) })
 		err := c.round(ctx)
 		for _, r := range served {
@@ -185,6 +188,8 @@ func (c *Scrub) pace(ctx context.Context) error {
 		for alarm.Now() < c.busyUntil && ctx.Err() == nil && len(c.waiting) == 0 {
 			c.rest(ctx, alarm.Pulse())
 		}
+	} else if c.hurried {
+		c.worker.Rest(ctx)
 	}
 	c.began = alarm.Now()
 	return ctx.Err()

@@ -89,13 +89,13 @@ func (t *Tracker) convict(ctx context.Context, file bounds.File, test test) erro
 
 // size takes a missing file for an empty one, as PostgreSQL does unless it is a relation's first.
 func (t *Tracker) size(file bounds.File) (int64, error) {
-	info, err := t.data.Stat(file.String())
+	size, err := t.options.Dir.Size(file.String())
 	if errors.Is(err, fs.ErrNotExist) && !file.IsLog() && file != file.First() {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return info.Size(), nil
+	return size, nil
 }
 
 // withSet calls use under the lock, unless nothing is tracked.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/throttle"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -32,6 +33,8 @@ type Options struct {
 	// WatchesFiles asks for each file that goes from a primary to be judged. CheckUp looks for all of them, once it runs.
 	WatchesFiles bool
 	CheckUp      func(context.Context) (missing string, _ error)
+	// Throttle, if set, holds back a scrub that somebody waits for.
+	Throttle *throttle.Throttle
 	// AskOthers, if set, returns the answers of those other members that give one soon.
 	AskOthers func(PageQuestion) []wal.LSN
 }

@@ -31,7 +31,8 @@ var readPatience = time.Second
 
 // noteLed takes a stopped server's control file, before anything writes that, and after its files have been measured.
 func (s *soundness) noteLed(c control) error {
-	if s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
+	if s.lastWrites = (lastWrites{}); s.Replicated && c.ledLast() && !s.exists(labelFile) && !s.exists(ledMark) {
+		s.lastWrites = s.findLastWrites()
 		file, err := s.root.Stat(controlFile)
 		if err != nil {
 			return err
@@ -86,10 +87,10 @@ func (s *soundness) checkPages(ctx context.Context, at wal.Position) error {
 func (s *soundness) startReading(p *process, at wal.Position) *reading {
 	mark, _ := s.root.ReadFile(ledMark)
 	since, _ := time.Parse(time.RFC3339, string(mark)) // without it, all files are read
-	r := &reading{done: make(chan struct{})}
+	r, written := &reading{done: make(chan struct{})}, s.lastWrites
 	go func() {
 		defer close(r.done)
-		r.ahead, r.err = p.extents.FilesAhead(p.lifetime(), since, at.LSN, p.hasChecksums)
+		r.ahead, r.err = p.extents.FilesAhead(p.lifetime(), since, s.spared(written, at), at.LSN, p.hasChecksums)
 	}()
 	return r
 }

@@ -27,7 +27,7 @@ func (s *Server) WriteBase(ctx context.Context, w io.Writer) error {
 	var log bytes.Buffer
 	cmd := s.command(ctx, syscall.SIGKILL, "pg_basebackup", "--host="+inherited+runDir, "--port="+s.port, "--username=postgres",
 		"--pgdata=-", "--format=tar", "--wal-method=none", "--checkpoint=fast", "--no-manifest", "--no-password")
-	cmd.Stdout, cmd.Stderr = &openTar{to: w}, &log
+	cmd.Stdout, cmd.Stderr = &openTar{to: s.Throttle.Writer(ctx, w)}, &log
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %.1000s", err, bytes.TrimSpace(log.Bytes()))
 	}

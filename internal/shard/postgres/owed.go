@@ -34,6 +34,7 @@ const writtenMark = dataDir + "/sluice_flushed"
 // keepWrittenMark runs until ctx ends, and keeps the sharedMark too. The mark need not be durable, since the log is.
 func (s *soundness) keepWrittenMark(ctx context.Context, p *process) {
 	var marked, shared wal.Position
+	var clock clockNote
 	for {
 		select {
 		case <-alarm.Pulse():
@@ -44,9 +45,11 @@ func (s *soundness) keepWrittenMark(ctx context.Context, p *process) {
 		if log == nil || !s.Replicated {
 			continue
 		}
-		if at := (wal.Position{System: p.system, Timeline: log.term, LSN: log.stream.Written()}); at != marked && s.saveSealed(p, writtenMark, at) == nil {
+		at := wal.Position{System: p.system, Timeline: log.term, LSN: log.stream.Written()}
+		if at != marked && s.saveSealed(p, writtenMark, at) == nil {
 			marked = at
 		}
+		clock = s.keepClockMark(p, clock, at)
 		if at := s.floor.Record().Shared; at != shared && s.saveSealed(p, sharedMark, at) == nil {
 			shared = at
 		}

@@ -116,7 +116,7 @@ func (s *Server) relay(ctx context.Context, member, local net.Conn, startup *pgp
 	var answers verified
 	go func() {
 		defer close(answered)
-		if err := answers.copy(member, local); !errors.Is(err, net.ErrClosed) {
+		if err := answers.copy(ctx, member, local); !errors.Is(err, net.ErrClosed) {
 			_ = member.Close()
 		}
 	}()
@@ -145,6 +145,7 @@ func (s *Server) relay(ctx context.Context, member, local net.Conn, startup *pgp
 		if query, isQuery := message.(*pgproto3.Query); isQuery {
 			if answers.request.Store(&request); strings.HasPrefix(query.String, "BASE_BACKUP") {
 				s.awaitOrphans()
+				answers.files.Store(s.Throttle.Begin())
 			}
 		}
 		if message, err = s.answerVouch(ctx, hideSegments(message, application)); err != nil {

@@ -109,6 +109,7 @@ func (s *Server) Copy(ctx context.Context, upstream Upstream) error {
 }
 
 func (s *Server) copy(ctx context.Context, upstream Upstream, check func() error) error {
+	defer s.writeCopyBack(ctx)()
 	return s.make(ctx, check, "pg_basebackup", "--dbname="+conninfo(upstream.Addr, "copy"), "--slot="+upstream.Slot.String(),
 		"--wal-method=stream", "--checkpoint=fast", "--status-interval=1", "--no-manifest", "--no-password")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -40,7 +41,7 @@ func (s *Server) Rewind(ctx context.Context, upstream Upstream, fork wal.LSN) er
 	if err != nil {
 		return err
 	}
-	if err := s.checkpointOn(ctx, upstream.Addr); err != nil {
+	if err := s.checkpointOn(ctx, upstream); err != nil {
 		return fmt.Errorf("%w: %w", ErrNoUpstream, err)
 	}
 	if err := s.write(rewindMark, "", true); err != nil {
@@ -165,8 +166,12 @@ func hideSegments(message pgproto3.FrontendMessage, application string) pgproto3
 		query.String, damage.JournalFile, segmentNumber(fork))}
 }
 
-func (s *Server) checkpointOn(ctx context.Context, addr string) error {
-	_, err := s.queryOn(ctx, addr, "CHECKPOINT")
+// checkpointOn has the source's control file show its timeline. That writes all its buffers at once, so it is spared a second time.
+func (s *Server) checkpointOn(ctx context.Context, source Upstream) error {
+	row, err := s.queryOn(ctx, source.Addr, "SELECT timeline_id FROM pg_control_checkpoint()")
+	if err == nil && row[0] != strconv.FormatUint(source.Slot.Term, 10) {
+		_, err = s.queryOn(ctx, source.Addr, "CHECKPOINT")
+	}
 	return err
 }
 

@@ -87,7 +87,7 @@ func (t *search) prepare(ctx context.Context, c control) error {
 		Server: bounds.Server{Version: s.Install.Version, HasChecksums: c.hasChecksums(), DatesVisible: logsHints && replaysThem, Alone: !s.Replicated},
 		Dir:    s.data(), Copied: s.exists(labelFile), Led: s.led, Guarded: guard == GuardOn,
 		SaveBytes: uint64(s.maxWALMB()) << 20 / 8, WatchesFiles: s.watchesFiles(), CheckUp: s.checkUp,
-		NeedsBounds: s.NeedsBounds, Bounded: t.extents.Bounded(), AskOthers: s.AskOthers,
+		NeedsBounds: s.NeedsBounds, Bounded: t.extents.Bounded(), AskOthers: s.AskOthers, Throttle: s.Throttle,
 	})
 	return err
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/socket"
+	"github.com/sluicedb/sluice/internal/throttle"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -104,6 +105,8 @@ type Options struct {
 	CatchesUp func(member int) bool
 	// Hears, if set, reports whether another member's node is there.
 	Hears func(member int) bool
+	// Throttle, if set, makes copies and backups give way to clients.
+	Throttle *throttle.Throttle
 	// AskOthers, if set, puts a question to the other members' AnswerPage.
 	AskOthers func(damage.PageQuestion) []wal.LSN
 }

@@ -304,7 +304,7 @@ func TestReplicationOffLoopbackIsEncrypted(t *testing.T) {
 	}
 	a, b := pair(t, outward(), outward())
 	check(b.follow(a, 2))
-	check(b.checkpointOn(b.ctx, a.Listen))
+	check(b.checkpointOn(b.ctx, Upstream{Addr: a.Listen}))
 	check(a.Barrier(a.ctx, 2))
 	relayed := must(b.logInUpstream(b.ctx, Upstream{Addr: a.Listen}))
 	defer relayed.Conn.Close()

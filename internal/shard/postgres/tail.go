@@ -20,6 +20,8 @@ type tail struct {
 	goesOn bool
 	// led says that the files were last a primary's.
 	led bool
+	// lastWrites spares some of them the search for pages that are ahead, in the first run after that term.
+	lastWrites lastWrites
 	// ahead has those of them with pages from after fencedAt, which are still to be judged.
 	ahead []string
 }

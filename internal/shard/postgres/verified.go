@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
+	"github.com/sluicedb/sluice/internal/throttle"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -19,11 +21,13 @@ type verified struct {
 	request atomic.Pointer[streamRequest]
 	reader  *replicate.Reader
 	buffer  []byte
+	// files is set once the member has asked for a base backup.
+	files atomic.Pointer[throttle.Worker]
 }
 
 // copy returns when either connection fails.
-func (v *verified) copy(member net.Conn, local io.Reader) error {
-	const bufferSize = 64 << 10
+func (v *verified) copy(ctx context.Context, member net.Conn, local io.Reader) error {
+	const bufferSize = 256 << 10
 	defer v.start(new(streamRequest))
 	in, out := bufio.NewReaderSize(local, bufferSize), bufio.NewWriterSize(member, bufferSize)
 	for {
@@ -54,10 +58,29 @@ func (v *verified) copy(member net.Conn, local io.Reader) error {
 				to = io.Discard
 			}
 		}
-		if _, err := io.CopyN(to, in, int64(size)); err != nil {
+		if err := pass(to, in, size); err != nil {
 			return err
 		}
+		if worker := v.files.Load(); worker != nil {
+			worker.Rest(ctx)
+		}
 	}
+}
+
+// pass is io.CopyN without a buffer of its own.
+func pass(to io.Writer, from *bufio.Reader, size int) error {
+	for size > 0 {
+		piece, err := from.Peek(min(size, max(from.Buffered(), 1)))
+		if err == nil {
+			_, err = to.Write(piece)
+		}
+		if err != nil {
+			return err
+		}
+		_, _ = from.Discard(len(piece)) // they are buffered
+		size -= len(piece)
+	}
+	return nil
 }
 
 func (v *verified) start(request *streamRequest) {

@@ -25,6 +25,18 @@ const vouchQuery = "VOUCH FOR "
 // Vouch reads the named files, or else all the data, at full speed, and fails if it finds damage. It does not go by
 // what a statement has met: that may be on every member alike, or in a table that is gone, and no copy would ever count.
 func (s *soundness) Vouch(ctx context.Context, files ...string) error {
+	return s.vouch(ctx, func(ctx context.Context, scrub *damage.Scrub) error { return scrub.Hurry(ctx, files) })
+}
+
+// VouchForReads is Vouch for files whose every page PostgreSQL has just used. The guard has judged those, but not what is missing.
+func (s *soundness) VouchForReads(ctx context.Context, files []string) error {
+	if state, _ := s.Guard(); state != GuardOn {
+		return s.Vouch(ctx, files...)
+	}
+	return s.vouch(ctx, func(context.Context, *damage.Scrub) error { return nil })
+}
+
+func (s *soundness) vouch(ctx context.Context, read func(context.Context, *damage.Scrub) error) error {
 	p := s.running.Load()
 	if p == nil || p.scrub.Load() == nil {
 		return errNotRunning
@@ -42,7 +54,7 @@ func (s *soundness) Vouch(ctx context.Context, files ...string) error {
 		if missing != "" {
 			err = fmt.Errorf("%w: it lacks %s", ErrDamaged, missing)
 		} else if err == nil {
-			err = p.scrub.Load().Hurry(ctx, files)
+			err = read(ctx, p.scrub.Load())
 		}
 		if s.condemned.Load() {
 			err = s.Damage()

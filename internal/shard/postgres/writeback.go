@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,7 @@ func (s *storage) writeBack(ctx context.Context, p *process) {
 	for ctx.Err() == nil {
 		if at := p.tracker.Position(); at >= looked+writebackStep {
 			began := time.Now()
-			looked, written = at, s.writeGrowth(written)
+			looked, written = at, s.writeGrowth(dataDir, written)
 			alarm.Sleep(ctx, writebackShare*time.Since(began))
 		}
 		select {
@@ -42,15 +43,36 @@ func (s *storage) writeBack(ctx context.Context, p *process) {
 	}
 }
 
+// writeCopyBack does that for a copy that is being taken, until stop is called. The disk would otherwise be idle until its end.
+func (s *storage) writeCopyBack(ctx context.Context) (stop func()) {
+	const leastPause = 50 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		var written map[string]int64
+		for pause := leastPause; alarm.Sleep(ctx, pause); {
+			began := time.Now()
+			written = s.writeGrowth(partialDir, written)
+			pause = max(leastPause, min(writebackShare*time.Since(began), time.Second))
+		}
+	})
+	return func() {
+		cancel()
+		writing.Wait()
+	}
+}
+
 // writeGrowth takes and returns the length up to which each file has been written.
-func (s *storage) writeGrowth(before map[string]int64) map[string]int64 {
+func (s *storage) writeGrowth(dir string, before map[string]int64) map[string]int64 {
 	written := map[string]int64{}
-	err := s.data().EachRelationFile(func(relation, part string) error {
-		name := path.Join(dataDir, relation+part)
-		info, err := s.root.Stat(name)
-		if err == nil && info.Size() >= leastGrowth {
-			if written[name] = min(before[name], info.Size()); info.Size() >= written[name]+leastGrowth {
-				err, written[name] = s.beginWriting(name, written[name]), info.Size()
+	files := s.data()
+	files.Name = dir
+	err := files.EachRelationFile(func(relation, part string) error {
+		name := path.Join(dir, relation+part)
+		size, err := files.Size(relation + part)
+		if err == nil && size >= leastGrowth {
+			if written[name] = min(before[name], size); size >= written[name]+leastGrowth {
+				err, written[name] = s.beginWriting(name, written[name]), size
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {

@@ -87,9 +87,11 @@ func (t *term) catchUp(flushed wal.LSN) error {
 	}
 	err := x.scanner.Scan(flushed, flushed, func(r *wal.Record) error {
 		x.history.Note(r)
+		t.sweep.Arrivals.Note(r)
 		return nil
 	})
 	if wal.IsFault(err) { // a checkpoint may have removed it
+		defer t.sweep.Arrivals.Miss()
 		return errors.Join(err, t.beginHistory())
 	}
 	return err

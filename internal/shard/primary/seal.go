@@ -93,7 +93,8 @@ func (s *Service) SplitState(ctx context.Context) (split.State, error) {
 			return split.State{}, errNotPrimary
 		}
 	}
-	state := split.State{Shards: layout.Shards, Strays: layout.Strays, Swept: t.sweep.swept.Load(), Pages: t.sweep.pages.Load()}
+	state := split.State{Shards: layout.Shards, Strays: layout.Strays}
+	state.Swept, state.Pages = t.sweep.Progress()
 	t.mu.Lock()
 	state.Stalled = t.core.Stalled()
 	t.mu.Unlock()

@@ -31,6 +31,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/warmup"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/split"
+	"github.com/sluicedb/sluice/internal/throttle"
 )
 
 // The defaults for Config.
@@ -51,7 +52,7 @@ type Config struct {
 	Secret   secret.Secret
 	// Retention is how long outcomes can be looked up.
 	Retention time.Duration
-	// MaxBackends bounds the backends that run clients' statements. The node needs up to 56 more.
+	// MaxBackends bounds the backends that run clients' statements. The node needs up to 60 more.
 	MaxBackends int
 	// Spares are the backends that the member has kept as a standby.
 	Spares *warmup.Spares
@@ -78,8 +79,10 @@ type Term struct {
 	AwaitBarrier func() error
 	// Sound reports that the data has been checked. A resolution can be asked for before that, and must not come from files that have lost rows.
 	Sound func() bool
-	// Vouch looks at the data now, and fails if it lacks rows that another member may have.
-	Vouch func(context.Context) error
+	// Vouch fails if some files that PostgreSQL has just read lack rows that another member may have.
+	Vouch func(ctx context.Context, files ...string) error
+	// Throttle, if set, makes bulk work give way to clients.
+	Throttle *throttle.Throttle
 	// ShowsCut looks into an error that may be of a file that was cut short, given its source file and message.
 	ShowsCut func(ctx context.Context, source, message string) bool
 	// FirstDead returns the backend whose death has crashed PostgreSQL, or 0. It waits for one until the context ends.

@@ -1,0 +1,70 @@
+# Bulk work on a large shard
+
+## The problem
+
+A split of 2 GB took 40 s until both halves served, and 121 s more to delete, during which all DDL waited. At 500 GB that is 11 hours. `test/large` times this and the other operations.
+
+Unless a section says otherwise, figures are single runs with 1 GB (4.2 million rows of 250 bytes, 800 MB of them in the heap), three members to a shard, and the files in memory. All nodes shared three cores of a crowded machine, on which code runs about half as fast as on a quiet one. Trust the processor seconds more than the times.
+
+## The floor of a deletion
+
+Keys are hashed, so every page has rows of both halves. Each of the six members must therefore rewrite every page of the heap, and each primary logs an image of every page, with 54 bytes for each row. For a heap of H that is, on a member's disk, H read on the primary, 1.15 H of WAL and H of pages. Its link carries the WAL twice.
+
+| Limit | For 500 GB, 400 of them heap |
+| --- | --- |
+| A disk of 1 GB/s | 21 min |
+| A link of 10 Gbit/s | 12 min |
+| Replay, which is one process: about 5 s for 1.6 GB on a quiet core | 21 min |
+
+Only a design that writes no page twice could do better, and unmodified PostgreSQL has none.
+
+| Option | Why not |
+| --- | --- |
+| Filter the pages as the child copies them | Replay of the parent's later WAL would miss the rows, or bring them back in images. The parent gains nothing. |
+| Rewrite each table with only its own rows | It logs about 0.6 of that, and needs no vacuum. But it needs a lock for hours or an applier, and room for the copy. |
+| Compress the deletion's images | It would halve the WAL. Only `pglz` is sure to be in every member's build, and in that of a later restore, and it costs more than it saves. The operator's `wal_compression` applies. |
+
+## Where the time went
+
+The deletion took 69 s, and the whole split 213 s of processor time.
+
+| Processor seconds | Before | After | What changed |
+| --- | --- | --- | --- |
+| Hashing keys | 45 | 4 | PostgreSQL lists the keys' texts and the node hashes them. In SQL a hash took 3.5 µs, most of it OpenSSL looking up its algorithm. |
+| Each piece's own work | 28 | 3 | `run_as_owner` made and dropped a function and a materialized view for each, and a `SET` clause threw all plans away. Each drop also has every standby search all its buffers. |
+| Reading pages, with the guard | 34 | 13 | One pass in place of two, and no third to vouch. |
+| WAL, replay and trackers | 41 | 26 | The second pass had set hints, and so logged most pages again. |
+| The three copies | 14 | 12 | |
+| The deletes themselves | 4 | 3 | |
+
+The deletion then took 24 s. What is left is copying memory: each byte of WAL is read or written nine times on the way to two standbys. My guess had been the guard, which was a sixth.
+
+**No user's code runs**, as [before](bugs/deletion-never-ends.md), so the pieces now run as the superuser. The owner's role had been a second line of defence, and cost an eighth of all.
+
+### The second pass
+
+It looked for strays that a wrongly admitted statement had moved behind the first. It read each table in one statement, so at 500 GB it would also have held one snapshot for hours.
+
+| Option | Verdict |
+| --- | --- |
+| Hash only the rows that are newer than the first pass | It still reads, hints and logs every page. |
+| Let all pieces import one snapshot, so that a moved stray fails its piece | Exact, and one pass. But that snapshot keeps every dead version of the hot rows. |
+| **Note in the WAL which pages get rows, and go through only those again** | Chosen. The primary reads each record anyway. If it misses any, or a stray changes between its listing and its deletion, the whole tables are gone through again. |
+
+A stray escapes only if it is moved during the last round too, or if its insert was under way before the first began and commits after the last. The old pass likewise missed whatever committed after its snapshot.
+
+## DDL
+
+A stray has the values that its row had at the split. So a check of the rows can fail on it, a foreign key can pass by it, and a move would duplicate it. But most DDL reads no rows, and most tables are small.
+
+The halves list their unfinished tables in `sluice.unswept`, and take the smallest first. The gateway names the tables that a statement may read, and asks the halves in the statement's own snapshot. Afterwards it compares PostgreSQL's counts of rows read, and runs a statement that has read strays after all again, this time waiting. That check showed at once that renaming a column makes a global key's entries anew, which I had not known.
+
+| Option | Why not |
+| --- | --- |
+| Go by the counts alone | A statement would scan 500 GB under its lock before it was turned back, and a stray could fail it first. |
+| Have the statement delete its tables' strays itself | It would hold its locks for the whole deletion of those. |
+| Wait for only the tables in question | The large tables come last, so it gains little, and needs a wait of its own in the core. |
+
+The price is that a transaction can now get locks first, and meet a statement that must wait afterwards. That gets 40001.
+
+DDL used to clear the gateways' list of halves, since it had waited. The first DDL that did not wait thus made all later scans wait, and would have left the deletion without its ranges.
