@@ -76,7 +76,6 @@ type Catalog struct {
 
 	prover        Prover
 	relations     []*Relation
-	relationNamed map[Name]*Relation
 	relationByOID map[uint32]*Relation
 	// bareNamed has relations without their schemas, since a function's search path is only known at run time.
 	bareNamed     map[string][]*Relation
@@ -84,10 +83,8 @@ type Catalog struct {
 	functionNamed map[string][]*Function
 	functionByOID map[uint32]*Function
 	types         []*Type
-	typeNamed     map[Name]*Type
 	typeByOID     map[uint32]*Type
-	// typeSchemas has the schemas with a type of each name.
-	typeSchemas   map[string][]string
+	typesByName   map[string][]*Type
 	roles         map[string]*Role
 	roleByOID     map[uint32]*Role
 	hooks         Hooks
@@ -98,11 +95,15 @@ type Catalog struct {
 	fields func() map[string][]uint32
 	fired  func() map[uint32][]*Relation
 	turns  func() map[uint32]Write
+	// codeScope is made when first needed too, and lasts until the functions are derived again.
+	codeScope func() *codeScope
 	// spread says that some table is distributed or a reference table.
 	spread bool
-	// objects are the decoded rows of sluice.objects, which later versions share.
-	objects  map[string]any
-	revision uint64
+	// objects are the rows of sluice.objects, which later versions share. Uncommitted has the keys of those that may differ from the origin's.
+	objects     map[string]object
+	revision    uint64
+	origin      *origin
+	uncommitted edits
 }
 
 // TemporaryTable is a table that lasts no longer than its transaction.
@@ -148,26 +149,16 @@ func (c *Catalog) WithTemporary(tables []TemporaryTable) *Catalog {
 func New(version uint64, shards int, contents Contents) *Catalog {
 	c := &Catalog{
 		Version: version, Shards: shards, Ranges: shardkey.EvenRanges(shards), prover: contents.Prover,
-		relationNamed: make(map[Name]*Relation, len(contents.Relations)),
 		relationByOID: make(map[uint32]*Relation, len(contents.Relations)),
 		bareNamed:     make(map[string][]*Relation, len(contents.Relations)),
 		functionNamed: map[string][]*Function{}, functionByOID: map[uint32]*Function{},
-		types: contents.Types, typeNamed: map[Name]*Type{}, typeByOID: map[uint32]*Type{}, typeSchemas: map[string][]string{},
+		types: contents.Types, typeByOID: make(map[uint32]*Type, len(contents.Types)), typesByName: make(map[string][]*Type, len(contents.Types)),
 		roles: map[string]*Role{}, roleByOID: map[uint32]*Role{}, hooks: contents.Hooks, operatorNamed: map[string][]Operator{},
-		tableKeys: map[string]TableKey{},
+		tableKeys: map[string]TableKey{}, origin: new(origin),
 	}
-	c.relationNamed[Name{Sizes.Schema, Sizes.Name}] = Sizes
 	for _, given := range contents.Relations {
-		r := new(*given)
-		r.read()
-		c.spread = c.spread || r.Spread()
-		c.relations = append(c.relations, r)
-		c.relationNamed[Name{r.Schema, r.Name}], c.relationByOID[r.OID] = r, r
-		c.bareNamed[r.Name] = append(c.bareNamed[r.Name], r)
-		c.Deferrable = c.Deferrable || r.Deferrable
-		c.addGlobalKeys(r)
+		c.bareNamed[given.Name] = append(c.bareNamed[given.Name], c.addRelation(given))
 	}
-	c.markSharedSequences()
 	for _, given := range contents.Functions {
 		f := new(*given)
 		f.read()
@@ -176,20 +167,40 @@ func New(version uint64, shards int, contents Contents) *Catalog {
 		c.functionNamed[f.Name], c.functionByOID[f.OID] = append(c.functionNamed[f.Name], f), f
 	}
 	for _, t := range contents.Types {
-		c.typeNamed[Name{t.Schema, t.Name}], c.typeByOID[t.OID] = t, t
-		c.typeSchemas[t.Name] = append(c.typeSchemas[t.Name], t.Schema)
+		c.typesByName[t.Name], c.typeByOID[t.OID] = append(c.typesByName[t.Name], t), t
 		c.Collated = c.Collated || t.Collated
 	}
 	for _, o := range contents.Hooks.Operators {
 		c.operatorNamed[o.Name] = append(c.operatorNamed[o.Name], o)
 	}
-	for _, r := range contents.Roles {
+	c.addRoles(contents.Roles)
+	c.resetIndexes()
+	c.linkRelations()
+	c.deriveFunctions()
+	c.deriveHidden()
+	c.checkRelations()
+	c.codeScope = sync.OnceValue(c.findCodeScope)
+	return c
+}
+
+// addRelation returns the catalog's own copy.
+func (c *Catalog) addRelation(given *Relation) *Relation {
+	r := new(*given)
+	r.read()
+	c.relations, c.relationByOID[r.OID] = append(c.relations, r), r
+	c.spread, c.Deferrable = c.spread || r.Spread(), c.Deferrable || r.Deferrable
+	c.addGlobalKeys(r)
+	return r
+}
+
+func (c *Catalog) addRoles(roles []*Role) {
+	for _, r := range roles {
 		c.roles[r.Name], c.roleByOID[r.OID] = r, r
 	}
+}
+
+func (c *Catalog) resetIndexes() {
 	c.fields, c.fired, c.turns = sync.OnceValue(c.indexFields), sync.OnceValue(c.indexTriggers), sync.OnceValue(c.wantedTurns)
-	c.markCaseless()
-	c.derive()
-	return c
 }
 
 // Relations returns all of the users' relations. The caller must not change the slice.
@@ -213,7 +224,11 @@ func (c *Catalog) Relation(path Path, schema, name string) *Relation {
 	if c.IsTemporary(schema, name) {
 		return nil
 	}
-	return find(c.relationNamed, path, schema, name)
+	named := c.bareNamed[name]
+	if name == Sizes.Name {
+		named = append(slices.Clip(named), Sizes)
+	}
+	return find(named, path, schema, func(r *Relation) string { return r.Schema })
 }
 
 // Named returns the relations of that name in all schemas. The caller must not change the slice.
@@ -228,7 +243,15 @@ func (c *Catalog) CodeMayName(name string) bool {
 
 // Type finds a user's type, or returns nil.
 func (c *Catalog) Type(path Path, schema, name string) *Type {
-	return find(c.typeNamed, path, schema, name)
+	return find(c.typesByName[name], path, schema, func(t *Type) string { return t.Schema })
+}
+
+// typeSchemas returns the schemas with a type of this name.
+func (c *Catalog) typeSchemas(name string) (schemas []string) {
+	for _, t := range c.typesByName[name] {
+		schemas = append(schemas, t.Schema)
+	}
+	return schemas
 }
 
 // TypeByOID returns a user's type, or nil for a built-in one, whose OID is the same on every shard.
@@ -273,13 +296,16 @@ func (c *Catalog) Functions(path Path, schema, name string) []*Function {
 // Role returns a role, or nil. The nodes' own superuser is not among them.
 func (c *Catalog) Role(name string) *Role { return c.roles[name] }
 
-func find[T any](named map[Name]*T, path Path, schema, name string) *T {
+// find chooses among the objects of one name.
+func find[T any](named []*T, path Path, schema string, schemaOf func(*T) string) *T {
 	if schema != "" {
-		return named[Name{schema, name}]
+		path = Path{schema}
 	}
 	for _, schema := range path {
-		if object := named[Name{schema, name}]; object != nil {
-			return object
+		for _, object := range named {
+			if schemaOf(object) == schema {
+				return object
+			}
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ func (t *Type) isCitext() bool { return t != nil && t.Kind == Scalar && t.Name =
 
 // markCaseless tells the columns of type citext, and of domains over it, how they hash.
 func (c *Catalog) markCaseless() {
-	if c.typeSchemas["citext"] == nil {
+	if c.typesByName["citext"] == nil {
 		return
 	}
 	for _, r := range c.relations {

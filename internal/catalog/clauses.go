@@ -76,7 +76,7 @@ func (c *Catalog) compilesByPath(f *Function) bool {
 	for _, declarations := range f.whole.Variables {
 		for _, declared := range declarations {
 			words, _ := routine.Words(declared)
-			if name := routine.At(words, 0).Text; len(c.typeSchemas[name]) > 1 {
+			if name := routine.At(words, 0).Text; len(c.typesByName[name]) > 1 {
 				return true
 			}
 		}

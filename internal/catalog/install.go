@@ -28,6 +28,8 @@ import (
 // longer define is dropped. A function marked :PRIVILEGED runs as the superuser, so it checks the node's token or the
 // caller's rights first, and never evaluates a user's expression. The others run with their caller's rights.
 // In one marked :EXACT, values and expressions print and read back alike, whatever the session has set.
+// One marked :BY_INDEX plans its queries once, and for indexes: statistics on the catalogs lag far behind a migration,
+// and any other scan waits for the page guard to check its file's length.
 //
 // Tables are made and changed in sql/steps. Each step runs once on a shard, before the scripts, so a released one
 // never changes. Prepared transactions keep their locks meanwhile: a step must not alter a table that one can have used.
@@ -205,6 +207,7 @@ func (in installer) read(dir string, names ...string) string {
 	}
 	return strings.NewReplacer(
 		":PRIVILEGED", "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0",
+		":BY_INDEX", "SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_mergejoin = off",
 		":EXACT", "SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C' "+
 			"SET xmloption = 'content' SET array_nulls = on SET standard_conforming_strings = on SET transform_null_equals = off SET quote_all_identifiers = off",
 		":SHARDS", strconv.Itoa(in.Shards), ":SHARD", strconv.Itoa(in.Shard), ":FORMAT", strconv.Itoa(format),

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
@@ -25,9 +27,25 @@ type changes struct {
 	// Starts has the start of each shard's range.
 	Starts []uint32
 	Halves []int
-	// Keys lists all objects if any was dropped, and Changed describes those that are new or different.
-	Keys    []string
+	// Dropped lists objects that have gone. If it may lack some, Keys lists all that are left.
+	Dropped, Keys []string
+	// Changed describes those that are new or different.
 	Changed map[string]json.RawMessage
+}
+
+// object is a row of sluice.objects. Its value is one of this package's types, with nothing derived.
+type object struct {
+	text  []byte
+	value any
+}
+
+// edits has the new text of some objects by their keys, or nil for those that are dropped.
+type edits map[string][]byte
+
+// origin is shared by a committed catalog and the private ones that stem from it.
+type origin struct {
+	// draft is the latest of those. The next step of its transaction, and then its commit, differ little from it or not at all.
+	draft atomic.Pointer[Catalog]
 }
 
 // Revision returns the schema version that the catalog's contents belong to. It is
@@ -49,37 +67,109 @@ func (c *Catalog) Apply(encoded []byte, private bool) (*Catalog, error) {
 	if !private && in.Revision <= c.Revision() {
 		return c, nil
 	}
-	objects := make(map[string]any, len(in.Changed))
-	switch {
-	case c.objects == nil:
-	case in.Keys == nil:
-		objects = maps.Clone(c.objects)
-	default:
+	made, err := c.editsIn(in)
+	if err != nil {
+		return nil, err
+	}
+	base, left := c.nearest(made)
+	next, err := base.edited(left, len(in.Starts))
+	if err != nil {
+		return nil, err
+	}
+	next.Ranges, next.Halves, next.revision, next.Temporary, next.StaleBody = shardkey.NewRanges(in.Starts), in.Halves, in.Revision, nil, nil
+	next.Private, next.Changed = private, private
+	if private {
+		maps.Copy(made, c.uncommitted) // only the keys count
+		next.Version, next.origin, next.uncommitted = c.Version, c.origin, made
+		c.origin.draft.Store(next)
+		return next, nil
+	}
+	next.Version, next.origin, next.uncommitted = in.Revision, new(origin), nil
+	for _, f := range next.functions {
+		if _, differs := f.Rebound(); differs {
+			next.StaleBody = f
+		}
+	}
+	return next, nil
+}
+
+func (c *Catalog) editsIn(in changes) (edits, error) {
+	made := edits{}
+	for _, key := range in.Dropped {
+		made[key] = nil
+	}
+	if in.Keys != nil && c.objects != nil {
+		for key := range c.objects {
+			made[key] = nil
+		}
 		for _, key := range in.Keys {
-			if objects[key] = c.objects[key]; objects[key] == nil && in.Changed[key] == nil {
+			if delete(made, key); c.objects[key].text == nil && in.Changed[key] == nil {
 				return nil, fmt.Errorf("object %s of the catalog has no description", key)
 			}
 		}
 	}
 	for key, text := range in.Changed {
-		var err error
-		if objects[key], err = decodeObject(key, text); err != nil {
+		made[key] = text
+	}
+	return made, nil
+}
+
+// nearest returns c or its draft, whichever takes fewer edits to become what c would with the given ones, and those edits.
+func (c *Catalog) nearest(made edits) (*Catalog, edits) {
+	toward := func(from *Catalog) edits {
+		left := edits{}
+		for _, keys := range []edits{made, c.uncommitted, from.uncommitted} {
+			for key := range keys {
+				wanted, edited := made[key]
+				if !edited {
+					wanted = c.objects[key].text
+				}
+				if !bytes.Equal(wanted, from.objects[key].text) {
+					left[key] = wanted
+				}
+			}
+		}
+		return left
+	}
+	own := toward(c)
+	if draft := c.origin.draft.Load(); draft != nil && draft != c {
+		if left := toward(draft); len(left) < len(own) {
+			return draft, left
+		}
+	}
+	return c, own
+}
+
+// edited returns a catalog of c's objects with some edits. It shares with c all that those cannot have changed.
+func (c *Catalog) edited(made edits, shards int) (*Catalog, error) {
+	follows := c.objects != nil && shards == c.Shards
+	if follows && len(made) == 0 {
+		return new(*c), nil
+	}
+	objects := maps.Clone(c.objects)
+	if objects == nil {
+		objects = make(map[string]object, len(made))
+	}
+	for key, text := range made {
+		if text == nil {
+			delete(objects, key)
+			continue
+		}
+		value, err := decodeObject(key, text)
+		if err != nil {
 			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
 		}
+		objects[key] = object{text, value}
 	}
-	contents := contentsOf(objects)
-	contents.Prover = c.prover
-	next := New(in.Revision, len(in.Starts), contents)
-	next.Ranges, next.Halves = shardkey.NewRanges(in.Starts), in.Halves
-	next.objects, next.revision = objects, in.Revision
-	if private {
-		next.Version, next.Private, next.Changed = c.Version, true, true
-	}
-	for _, f := range next.functions {
-		if _, differs := f.Rebound(); differs && !private {
-			next.StaleBody = f
+	if follows {
+		if next := c.patched(objects, slices.Sorted(maps.Keys(made))); next != nil {
+			return next, nil
 		}
 	}
+	contents := contentsOf(objects, slices.Sorted(maps.Keys(objects)))
+	contents.Prover = c.prover
+	next := New(0, shards, contents)
+	next.objects = objects
 	return next, nil
 }
 
@@ -114,20 +204,26 @@ func decodeObject(key string, text []byte) (any, error) {
 	return nil, fmt.Errorf("unknown kind %q", key[0])
 }
 
-func contentsOf(objects map[string]any) (contents Contents) {
-	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		switch object := objects[key].(type) {
+// contentsOf returns those of the objects that have these keys, in that order.
+func contentsOf(objects map[string]object, keys []string) (contents Contents) {
+	for _, key := range keys {
+		switch value := objects[key].value.(type) {
 		case *Relation:
-			contents.Relations = append(contents.Relations, object)
+			contents.Relations = append(contents.Relations, value)
 		case *Function:
-			contents.Functions = append(contents.Functions, object)
+			contents.Functions = append(contents.Functions, value)
 		case *Type:
-			contents.Types = append(contents.Types, object)
+			contents.Types = append(contents.Types, value)
 		case *Hooks:
-			contents.Hooks = *object
+			contents.Hooks = *value
 		case *Role:
-			contents.Roles = append(contents.Roles, object)
+			contents.Roles = append(contents.Roles, value)
 		}
 	}
 	return contents
 }
+
+// ObjectKey returns that of the relation's row in sluice.objects.
+func (r *Relation) ObjectKey() string { return relationKey(r.OID) }
+
+func relationKey(oid uint32) string { return "r" + strconv.FormatUint(uint64(oid), 10) }

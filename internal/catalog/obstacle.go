@@ -49,7 +49,11 @@ func (r *Relation) obstruct(o Obstacle) bool {
 	return true
 }
 
-func (c *Catalog) derive() {
+// linkRelations derives what relations are to each other, and checkRelations what follows for them once the functions are derived.
+// Both may be given only a part of the relations, which has all that is linked to any of them.
+func (c *Catalog) linkRelations() {
+	c.markSharedSequences()
+	c.markCaseless()
 	for _, r := range c.relations {
 		for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
 			if parent := c.relationByOID[oid]; parent != nil && oid != 0 {
@@ -58,8 +62,9 @@ func (c *Catalog) derive() {
 		}
 	}
 	c.deriveCrossings()
-	c.deriveFunctions()
-	c.deriveHidden()
+}
+
+func (c *Catalog) checkRelations() {
 	for _, r := range c.relations {
 		r.RunsCode = r.RunsCode || len(r.Triggers)+len(r.Calls)+len(r.Computes) > 0
 		r.ReadsRoam = slices.ContainsFunc(r.Calls, c.roams)

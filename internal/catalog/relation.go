@@ -113,6 +113,8 @@ type Relation struct {
 	traced bool
 	// heirs are the OIDs of its partitions, and of the tables that inherit from it.
 	heirs []uint32
+	// links are what findLinks gives.
+	links []uint32
 	// freshDefaults are the columns whose defaults are routine.Fresh.
 	freshDefaults []string
 	// selects is the code that a read runs: a view's query, and policies. A write also runs that of checks, defaults and triggers' conditions.
@@ -125,7 +127,7 @@ func (r *Relation) read() {
 	if r.selects != nil {
 		return
 	}
-	r.selects, r.checks = expressions(r.Policies...), expressions(r.Checks...)
+	r.selects, r.checks, r.links = expressions(r.Policies...), expressions(r.Checks...), r.findLinks()
 	if r.Kind == View {
 		r.selects = routine.SQL(r.Definition)
 	}

@@ -40,9 +40,8 @@ var builtinTypeOIDs = sync.OnceValue(func() map[string]uint32 {
 
 // typesNamed returns the types that a name may mean, with zero for any built-in one that does not matter. An array counts as its element.
 func (c *Catalog) typesNamed(ref routine.TypeRef) (oids []uint32) {
-	for _, schema := range c.typeSchemas[ref.Name] {
-		t := c.typeNamed[Name{schema, ref.Name}]
-		if array := c.typeNamed[Name{schema, "_" + ref.Name}]; ref.Array && array != nil {
+	for _, t := range c.typesByName[ref.Name] {
+		if array := c.Type(nil, t.Schema, "_"+ref.Name); ref.Array && array != nil {
 			t = array
 		}
 		oids = append(oids, t.OID)

@@ -263,7 +263,7 @@ func (c *Catalog) calledAs(call routine.Call) []*Function {
 			return !f.Takes(1) || f.Builtin() && !f.Writes
 		})
 	}
-	path := Path(append(c.SchemasWith(name), c.typeSchemas[name]...))
+	path := Path(append(c.SchemasWith(name), c.typeSchemas(name)...))
 	if Declares(schema, name) {
 		return nil
 	}

@@ -83,7 +83,7 @@ func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 		}
 		edits = append(edits, edit{s.span.start, s.span.end, " " + text + " "})
 	}
-	return Function(l.code.header, l.code.language, applied(l.code.body, edits), further)
+	return l.variant(applied(l.code.body, edits), further)
 }
 
 // With returns the code with its calls. Each line keeps its number.
@@ -115,7 +115,24 @@ func (l *Layout) With(how Calling) *Code {
 	}
 	// What is put before a statement or after an expression comes before what replaces the text there.
 	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Or(a.start-b.start, a.end-b.end) })
-	return Function(l.code.header, l.code.language, inOrder(l.code.body, edits), "")
+	return l.variant(inOrder(l.code.body, edits), "")
+}
+
+// maxVariants is how many a Layout keeps.
+const maxVariants = 8
+
+// variant returns the function with another body. Each catalog asks for much the same ones, and reading one takes milliseconds.
+func (l *Layout) variant(body, further string) *Code {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	key := [2]string{body, further}
+	if l.variants[key] == nil {
+		if len(l.variants)%maxVariants == 0 {
+			l.variants = map[[2]string]*Code{}
+		}
+		l.variants[key] = Function(l.code.header, l.code.language, body, further)
+	}
+	return l.variants[key]
 }
 
 func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {

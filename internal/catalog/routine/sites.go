@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
@@ -64,6 +65,9 @@ type Layout struct {
 	loops  []queryLoop
 	// whole is the outermost block.
 	whole span
+
+	mu       sync.Mutex
+	variants map[[2]string]*Code
 }
 
 // Layout returns nil for code that is not kept as text, or could not be read.

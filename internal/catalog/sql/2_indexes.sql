@@ -101,11 +101,16 @@ CREATE FUNCTION sluice.index_definition(index oid) RETURNS text LANGUAGE sql STA
 CREATE OR REPLACE FUNCTION pg_catalog.pg_get_indexdef(oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE RETURN sluice.index_definition($1);
 
 -- Follows each DDL statement. No catalog shows what REINDEX has left on a shard other than 0, so that must not outlast the index that it copies.
-CREATE FUNCTION sluice.settle_scaffolds() RETURNS void LANGUAGE plpgsql AS $$
+-- Whatever rebuilds a table's indexes makes such a copy valid. Only other shards can tell that from a user's index, so this returns their names.
+CREATE FUNCTION pg_sluice.settle_scaffolds(touched oid[]) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
+  tables CONSTANT oid[] := ARRAY(SELECT indrelid FROM pg_index WHERE indrelid = ANY (touched) AND (SELECT sluice.is_scaffold(relname) FROM pg_class WHERE oid = indexrelid));
   s record;
 BEGIN
-  FOR s IN SELECT * FROM sluice.scaffolds LOOP
+  IF tables = '{}' THEN
+    RETURN NULL;
+  END IF;
+  FOR s IN SELECT * FROM sluice.scaffolds WHERE relation = ANY (tables) LOOP
     IF s.attached THEN
       RAISE serialization_failure USING MESSAGE = format('an index of %s is being built', s.relation::regclass);
     ELSIF s.built = 0 AND sluice.own_shard() <> 0
@@ -113,23 +118,16 @@ BEGIN
       EXECUTE 'DROP INDEX ' || s.name;
     END IF;
   END LOOP;
-END $$;
-REVOKE EXECUTE ON FUNCTION sluice.settle_scaffolds FROM PUBLIC;
-
--- Whatever rebuilds a table's indexes makes a copy that REINDEX has left valid. Only other shards can tell that from a user's index.
-CREATE FUNCTION sluice.revived_copies(token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  RETURN QUERY SELECT oid::regclass::text FROM pg_class c JOIN pg_index ON indexrelid = oid
-    WHERE oid >= 16384 AND relkind = 'i' AND relpersistence = 'p' AND relnamespace <> 'pg_toast'::regnamespace AND NOT relispartition AND indisvalid
-      AND sluice.is_scaffold(relname) AND NOT relname ^@ 'sluice_building_' AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid);
+  RETURN (SELECT jsonb_agg(oid::regclass::text) FROM pg_class c JOIN pg_index ON indexrelid = oid
+    WHERE indrelid = ANY (tables) AND relkind = 'i' AND relpersistence = 'p' AND relnamespace <> 'pg_toast'::regnamespace AND NOT relispartition AND indisvalid
+      AND sluice.is_scaffold(relname) AND NOT relname ^@ 'sluice_building_' AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = c.oid));
 END $$;
 
 CREATE FUNCTION sluice.retire_copy(name text, scaffold name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM sluice.retire_index(name, scaffold, token);
-  PERFORM sluice.settle_scaffolds();
+  PERFORM pg_sluice.settle_scaffolds(sluice.locked());
 END $$;
 
 -- A table's indexes from the oldest on, each with its definition apart from its name.

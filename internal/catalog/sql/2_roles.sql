@@ -31,9 +31,6 @@ $$;
 
 CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT sluice.wrote('{pg_class, pg_authid}') THEN
-    RETURN;
-  END IF;
   -- An UPDATE of no rows would still have the node compare all roles before the commit.
   IF NOT EXISTS (SELECT FROM pg_authid r WHERE NOT rolcanlogin AND NOT rolsuper AND r.oid >= 16384
     AND EXISTS (SELECT FROM pg_shdepend WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, r.oid, 'o'))) THEN
@@ -108,7 +105,7 @@ SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(
 )) AS description
 FROM pg_authid r WHERE r.oid >= 16384 AND NOT rolsuper AND NOT rolreplication;
 
--- It covers all that a client can change without firing an event trigger. Large objects and temporary tables are on shard 0 alone.
+-- With the owners of objects, it covers all that a client can change without firing an event trigger.
 CREATE FUNCTION sluice.digest_of_roles() RETURNS numeric LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT sum(hashtextextended(line, 0)) FROM (
@@ -116,16 +113,23 @@ BEGIN
     UNION ALL SELECT m::text FROM pg_auth_members m
     UNION ALL SELECT s::text FROM pg_db_role_setting s WHERE setrole >= 16384
     UNION ALL SELECT datacl::text FROM pg_database WHERE datname = current_database()
-    UNION ALL SELECT concat_ws(' ', classid, objid, refobjid) FROM pg_shdepend WHERE deptype = 'o' AND classid <> 'pg_largeobject'::regclass
-      AND NOT EXISTS (SELECT FROM pg_class WHERE (tableoid, oid, relpersistence) = (classid, objid, 't'))
   ) AS lines (line));
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.digest_of_roles FROM PUBLIC;
 
+-- Changes whenever this transaction gives an object another owner.
+CREATE FUNCTION pg_sluice.count_of_owners() RETURNS text LANGUAGE sql
+  RETURN concat(pg_current_xact_id_if_assigned(), ' ', pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass));
+
 -- The node calls this if a transaction may have written those catalogs. Unless DDL did that, neither gateways nor other shards would learn of it.
 CREATE FUNCTION sluice.refuse_role_change() RETURNS boolean LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  IF (SELECT changing IS NULL AND digest <> sluice.digest_of_roles() FROM sluice.schema_version) THEN
+  -- Large objects and temporary tables are on shard 0 alone.
+  IF (SELECT changing IS NULL AND (digest <> sluice.digest_of_roles()
+      OR pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) > 0 AND reconciled ->> 'owners' IS DISTINCT FROM pg_sluice.count_of_owners() AND EXISTS (
+        SELECT FROM pg_shdepend d WHERE deptype = 'o' AND classid <> 'pg_largeobject'::regclass AND sluice.is_own(d.tableoid, d.ctid, d.xmin)
+          AND NOT EXISTS (SELECT FROM pg_class WHERE (tableoid, oid) = (classid, objid) AND (relpersistence = 't' OR relnamespace = 'sluice'::regnamespace))))
+    FROM sluice.schema_version) THEN
     PERFORM sluice.refuse('roles, owners and rights cannot be changed by SQL that is only known at run time',
       'Let the string after EXECUTE start with ALTER ROLE, REASSIGN OWNED, GRANT or REVOKE, as a constant.');
   END IF;

@@ -38,15 +38,16 @@ CREATE FUNCTION sluice.set_additive(table_name regclass, column_name text, addit
   RETURN sluice.label_additive(table_name, column_name, additive, current_user);
 
 -- Refuses a schema in which one addition could decide whether another succeeds, other than by an overflow.
-CREATE FUNCTION sluice.guard_additive() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.guard_additive(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  labelled CONSTANT oid[] := ARRAY(SELECT objoid FROM pg_seclabel WHERE objoid = ANY (pg_sluice.with_ancestors(touched)) AND provider = 'sluice_additive');
   unfit record;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_seclabel WHERE provider = 'sluice_additive') THEN
+  IF labelled = '{}' THEN
     RETURN;
   END IF;
   WITH RECURSIVE tables AS (
-    SELECT table_name, column_name, table_name::oid AS relation FROM sluice.additive_columns
+    SELECT table_name, column_name, table_name::oid AS relation FROM sluice.additive_columns WHERE table_name::oid = ANY (labelled)
     UNION SELECT table_name, column_name, inhrelid FROM tables JOIN pg_inherits ON inhparent = relation)
   SELECT table_name, column_name, reason INTO unfit FROM tables JOIN pg_attribute a ON attrelid = relation AND attname = column_name, LATERAL (
     SELECT 'its type is ' || format_type(atttypid, atttypmod) WHERE atttypid <> ALL ('{int2, int4, int8, numeric, float4, float8, money, interval}'::regtype[])

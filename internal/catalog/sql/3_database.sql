@@ -19,9 +19,6 @@ DECLARE
   wanted text := (SELECT 'database settings ' || to_json(settings) FROM sluice.role_settings WHERE role = 0);
   holder oid;
 BEGIN
-  IF NOT sluice.wrote('{pg_namespace, sluice.role_settings}') THEN
-    RETURN;
-  END IF;
   IF wanted IS NOT NULL THEN
     holder := (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|(information_schema|sluice)$)' ORDER BY nspname <> 'public', nspname LIMIT 1);
   END IF;

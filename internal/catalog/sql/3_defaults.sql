@@ -11,13 +11,21 @@ CREATE FUNCTION sluice.stand_in_name(target oid, field name) RETURNS name LANGUA
   RETURN 'default_' || md5(format('%s.%I', (pg_identify_object('pg_class'::regclass, target, 0)).identity, field));
 
 -- They are written straight to pg_proc, so that they keep nothing from being dropped.
-CREATE FUNCTION sluice.make_stand_ins() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.make_stand_ins(touched oid[], written regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   d record;
   copy pg_proc;
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND refclassid = 'pg_proc'::regclass)
-    AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`') THEN
+  IF NOT written && '{pg_attrdef, pg_attribute, pg_class, pg_seclabel, pg_proc, pg_namespace}' THEN
+    RETURN;
+  END IF;
+  -- A function or schema that moves takes no lock on the tables whose defaults call it.
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`' AND pronamespace = 'sluice'::regnamespace)
+    AND NOT (0 = ANY (touched) AND written && '{pg_proc, pg_namespace}')
+    AND NOT EXISTS (SELECT FROM pg_attrdef a WHERE adrelid = ANY (touched) AND EXISTS (
+      SELECT FROM pg_depend WHERE classid = 'pg_attrdef'::regclass AND objid = a.oid AND refclassid = 'pg_proc'::regclass
+        AND (SELECT pronamespace::regnamespace::text NOT IN ('pg_catalog', 'public', 'sluice') FROM pg_proc WHERE oid = refobjid) OFFSET 0))
+  THEN
     RETURN;
   END IF;
   FOR d IN
@@ -53,4 +61,3 @@ BEGIN
     INSERT INTO pg_depend SELECT 'pg_proc'::regclass, copy.oid, 0, 'pg_extension'::regclass, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   END LOOP;
 END $$;
-REVOKE EXECUTE ON FUNCTION sluice.make_stand_ins FROM PUBLIC;

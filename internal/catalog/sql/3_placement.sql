@@ -140,14 +140,14 @@ CREATE FUNCTION pg_catalog.create_distributed_function(function_name regprocedur
   RETURN sluice.place_function(function_name, distribution_arg_name, current_user);
 
 -- Partitions and children get their parent's placement, and keep it when detached.
-CREATE FUNCTION sluice.inherit_placement() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.inherit_placement(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   LOOP
-    PERFORM sluice.put_label('pg_class', inhrelid, coalesce(own.attnum, 0), l.label)
-    FROM (SELECT * FROM pg_inherits WHERE inhrelid NOT IN (SELECT objoid FROM sluice.labels WHERE classoid = 'pg_class'::regclass) OFFSET 0) unplaced
-    JOIN sluice.labels l ON l.objoid = inhparent AND l.classoid = 'pg_class'::regclass
-    LEFT JOIN pg_attribute key ON key.attrelid = inhparent AND key.attnum = l.objsubid
-    LEFT JOIN pg_attribute own ON own.attrelid = inhrelid AND own.attname = key.attname;
+    PERFORM sluice.put_label('pg_class', inhrelid, coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = inhrelid
+      AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = inhparent AND attnum = l.objsubid::smallint)), 0), l.label)
+    FROM (SELECT * FROM pg_inherits WHERE inhrelid = ANY (touched)
+      AND NOT EXISTS (SELECT FROM sluice.labels WHERE objoid = inhrelid AND classoid = 'pg_class'::regclass OFFSET 0) OFFSET 0) unplaced,
+    LATERAL (SELECT * FROM sluice.labels WHERE objoid = inhparent AND classoid = 'pg_class'::regclass OFFSET 0) l;
     EXIT WHEN NOT FOUND;
   END LOOP;
 END $$;
@@ -188,36 +188,45 @@ CREATE FUNCTION sluice.row_shard(key text, type oid) RETURNS text LANGUAGE sql S
 -- Rows that the gateway routes need no check. So only a table into which users' code can insert gets a
 -- hidden trigger that checks each new row's shard. It is named after the key's type, and replaced when that changes.
 -- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
-CREATE FUNCTION sluice.guard_placement() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.guard_placement(touched oid[], written regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  -- New code, or a new view, may reach any table.
+  anywhere CONSTANT boolean := 0 = ANY (touched) AND written && '{pg_proc, pg_trigger, pg_rewrite, pg_seclabel, pg_inherits, pg_class}';
+  functions oid[];
+  tables oid[];
   g record;
   guard oid;
 BEGIN
-  PERFORM sluice.hash_citext(), sluice.watch_shard_keys();
-  IF NOT EXISTS (SELECT FROM sluice.labels WHERE classoid = 'pg_proc'::regclass)
-    AND NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal OR tgfoid = 'sluice.misplaced'::regproc) THEN
+  IF NOT (anywhere OR written && '{pg_seclabel, pg_inherits}'
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (touched) AND tgfoid = 'sluice.misplaced'::regproc AND 'pg_attribute'::regclass = ANY (written)))
+  THEN
     RETURN;
   END IF;
+  tables := ARRAY(SELECT objoid FROM sluice.labels WHERE anywhere AND label = 'shard key'
+    UNION ALL SELECT objoid FROM sluice.labels WHERE NOT anywhere AND objoid = ANY (touched) AND label = 'shard key');
+  IF tables = '{}' AND NOT anywhere THEN
+    RETURN;
+  END IF;
+  functions := ARRAY(SELECT objoid FROM sluice.labels WHERE classoid = 'pg_proc'::regclass UNION SELECT tgfoid FROM pg_trigger WHERE NOT tgisinternal);
   FOR g IN
     WITH RECURSIVE code AS MATERIALIZED (
-      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source, label IS NOT NULL AS declared FROM pg_proc
-      LEFT JOIN sluice.labels ON objoid = oid AND classoid = 'pg_proc'::regclass
-      WHERE oid = ANY (ARRAY(SELECT objoid FROM sluice.labels WHERE classoid = 'pg_proc'::regclass UNION SELECT tgfoid FROM pg_trigger WHERE NOT tgisinternal))
-    ), named AS MATERIALIZED (
-      SELECT c.oid FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v')
-        AND EXISTS (SELECT FROM code WHERE strpos(source, lower(relname)) > 0 OR declared AND source ~ '\mexecute\M')
-    ), reached AS (
-      -- A write also reaches partitions, and the tables behind a view.
-      SELECT oid FROM named UNION SELECT next FROM reached, LATERAL (
-        SELECT inhrelid FROM pg_inherits WHERE inhparent = reached.oid
-        UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
-          AND refclassid = 'pg_class'::regclass WHERE ev_class = reached.oid) AS n (next)
+      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source,
+        EXISTS (SELECT FROM sluice.labels WHERE objoid = oid AND classoid = 'pg_proc'::regclass OFFSET 0) AS declared FROM pg_proc WHERE oid = ANY (functions)
+    ), ways (relation, way) AS (
+      -- A write also reaches a table through its parents, and through views.
+      SELECT relation, relation FROM unnest(tables) relation WHERE functions <> '{}'
+      UNION SELECT relation, next FROM ways, LATERAL (
+        SELECT inhparent FROM pg_inherits WHERE inhrelid = way
+        UNION ALL SELECT (SELECT ev_class FROM pg_rewrite WHERE oid = objid) FROM pg_depend
+          WHERE refclassid = 'pg_class'::regclass AND refobjid = way AND classid = 'pg_rewrite'::regclass) AS n (next)
     ), wanted AS (
-      SELECT relation, ('Placement_sluice_of_' || atttypid)::name AS tgname, attname, atttypid
-      FROM sluice.shard_keys JOIN pg_class c ON c.oid = relation AND relkind = 'r'
-      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 7 = 7 AND tgfoid <> 'pg_sluice.cue'::regproc)
-        OR relation IN (SELECT oid FROM reached)
-    ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc)
+      SELECT relation, ('Placement_sluice_of_' || atttypid)::name AS tgname, attname, atttypid FROM (
+        SELECT relation FROM ways, LATERAL (SELECT lower(relname) FROM pg_class WHERE oid = way AND relkind IN ('r', 'p', 'v') OFFSET 0) AS c (name)
+          WHERE EXISTS (SELECT FROM code WHERE strpos(source, name) > 0 OR declared AND source ~ '\mexecute\M')
+        UNION SELECT tgrelid FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgtype & 7 = 7 AND tgfoid <> 'pg_sluice.cue'::regproc) reached,
+      LATERAL (SELECT attname, atttypid FROM sluice.shard_keys k WHERE k.relation = reached.relation
+        AND (SELECT relkind = 'r' FROM pg_class WHERE oid = reached.relation) OFFSET 0) key
+    ), present AS (SELECT tgrelid AS relation, tgname, oid FROM pg_trigger WHERE tgrelid = ANY (tables || touched) AND tgfoid = 'sluice.misplaced'::regproc)
     SELECT relation::regclass, tgname, attname, atttypid, oid FROM wanted FULL JOIN present USING (relation, tgname)
     WHERE attname IS NULL OR oid IS NULL
   LOOP

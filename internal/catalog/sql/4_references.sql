@@ -63,7 +63,8 @@ DECLARE
     WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc)
     UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys UNION ALL SELECT relation FROM sluice.twins));
 BEGIN
-  DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace AND (proowner <> ALL (owners) OR prosrc <> copy.prosrc);
+  DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace
+    AND (proowner NOT IN (SELECT oid FROM pg_authid) OR prosrc <> copy.prosrc);
   FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP
     copy.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
     copy.proname := 'run_as_' || copy.proowner;
@@ -72,6 +73,14 @@ BEGIN
   END LOOP;
 END $$;
 REVOKE EXECUTE ON FUNCTION sluice.make_runners FROM PUBLIC;
+
+-- Whether a relation may be among those. Both ends of a foreign key have triggers of PostgreSQL's.
+CREATE FUNCTION pg_sluice.needs_runner(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM sluice.labels WHERE objoid = target AND label = 'shard key')
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgconstraint <> 0 AND tgqual IS NOT NULL)
+    OR EXISTS (SELECT FROM sluice.twins WHERE relation = target);
+END $$;
 
 CREATE FUNCTION pg_sluice.as_owner(target regclass, statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE

@@ -208,28 +208,25 @@ END $$;
 
 -- Gives each distributed table those triggers. Their names say all that they depend on, and sort before any other.
 -- Only a BEFORE trigger changes a key that no statement names, so other tables' updates hardly pay for them.
-CREATE FUNCTION sluice.watch_shard_keys() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET enable_mergejoin = off AS $$
+CREATE FUNCTION pg_sluice.watch_shard_keys(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  tables CONSTANT oid[] := ARRAY(SELECT objoid FROM sluice.labels WHERE objoid = ANY (touched) AND label = 'shard key');
   t record;
-  touched oid[];
 BEGIN
-  IF NOT sluice.wrote('{pg_seclabel, pg_trigger, pg_attribute}') THEN
+  IF tables = '{}' AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (touched) AND tgfoid = 'pg_sluice.evict'::regproc) THEN
     RETURN;
   END IF;
-  -- An upgrade concerns all tables.
-  touched := sluice.locked() || ARRAY(SELECT objoid FROM pg_seclabel WHERE (SELECT sluice.wrote('{}')) OR sluice.is_own(tableoid, ctid, xmin));
   -- A deferrable key is checked by a trigger, which must fire for an arriving row too.
   WITH rechecks AS (
-    UPDATE pg_trigger SET tgenabled = 'A' WHERE tgrelid = ANY (touched) AND tgfoid = 'unique_key_recheck'::regproc AND tgenabled = 'O'
-      AND tgrelid IN (SELECT relation FROM sluice.shard_keys) RETURNING tgrelid)
+    UPDATE pg_trigger SET tgenabled = 'A' WHERE tgrelid = ANY (tables) AND tgfoid = 'unique_key_recheck'::regproc AND tgenabled = 'O' RETURNING tgrelid)
   UPDATE pg_class SET relname = relname WHERE oid = ANY (ARRAY(TABLE rechecks));
   FOR t IN WITH leaves AS MATERIALIZED (
-      SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19) AS unnamed
-      FROM sluice.shard_keys k JOIN pg_class c ON c.oid = relation AND relkind = 'r' WHERE relation = ANY (touched)
+      SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19 OFFSET 0) AS unnamed
+      FROM pg_class c, LATERAL (SELECT * FROM sluice.shard_keys WHERE relation = c.oid OFFSET 0) k WHERE c.oid = ANY (tables) AND relkind = 'r'
     ), wanted AS (
       SELECT relation, concat_ws(' ', ' sluice leaves from', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
       UNION ALL SELECT relation, concat_ws(' ', ' sluice arrives', r.oid, tgconstrindid, tgdeferrable, tginitdeferred)::name, NULL, NULL, NULL, r
-      FROM leaves JOIN pg_trigger r ON tgrelid = relation AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
+      FROM pg_trigger r, LATERAL (SELECT tgrelid) AS child (relation) WHERE tgrelid = ANY (ARRAY(SELECT l.relation FROM leaves l)) AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
     ), present AS (
       SELECT tgrelid AS relation, tgname, oid FROM pg_trigger
       WHERE tgrelid = ANY (touched) AND tgfoid IN ('pg_sluice.evict'::regproc, 'pg_sluice.check_parent'::regproc)
@@ -248,4 +245,3 @@ BEGIN
     END IF;
   END LOOP;
 END $$;
-REVOKE EXECUTE ON FUNCTION sluice.watch_shard_keys FROM PUBLIC;

@@ -137,43 +137,49 @@ BEGIN
 END $$;
 
 -- Follows each DDL statement. Dummies must never run out.
-CREATE FUNCTION sluice.settle_sequences() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.settle_sequences(touched oid[], written regclass[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM sluice.hide_caches();
-  UPDATE pg_sequence SET seqcycle = true WHERE NOT seqcycle AND sluice.own_shard() <> 0;
-  PERFORM sluice.hide_identities() WHERE sluice.own_shard() <> 0;
+  IF 'pg_sequence'::regclass = ANY (written) THEN
+    PERFORM sluice.hide_caches();
+    UPDATE pg_sequence SET seqcycle = true WHERE seqrelid = ANY (touched) AND NOT seqcycle AND sluice.own_shard() <> 0;
+  END IF;
+  IF sluice.own_shard() <> 0 THEN
+    PERFORM pg_sluice.hide_identities(touched);
+  END IF;
 END $$;
 
 -- A cache would be lost whenever a session changes backends. So CACHE is 1, except while DDL runs, which may copy or change it.
 CREATE FUNCTION sluice.hide_caches() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT sluice.wrote('{pg_sequence}') THEN
-    RETURN;
-  END IF;
   INSERT INTO sluice.sequence_caches SELECT seqrelid, seqcache FROM pg_sequence WHERE seqcache <> 1;
   UPDATE pg_sequence SET seqcache = 1 WHERE seqcache <> 1;
 END $$;
 CREATE FUNCTION sluice.show_caches() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  WITH shown AS (DELETE FROM sluice.sequence_caches RETURNING *) UPDATE pg_sequence SET seqcache = size FROM shown WHERE seqrelid = sequence;
+  IF EXISTS (SELECT FROM sluice.sequence_caches WHERE sequence > 0) THEN -- the condition has the index used
+    WITH shown AS (DELETE FROM sluice.sequence_caches RETURNING *) UPDATE pg_sequence SET seqcache = size FROM shown WHERE seqrelid = sequence;
+  END IF;
 END $$;
 
 GRANT SELECT ON sluice.sequence_caches TO PUBLIC;
 
 -- An identity column draws from its sequence without calling any function. So on shards other than 0, a distributed
 -- table's identity is replaced by a default, and a label remembers its kind. The bytes are those of a little-endian machine.
-CREATE FUNCTION sluice.hide_identities() RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.hide_identities(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tables CONSTANT oid[] := ARRAY(SELECT objoid FROM sluice.labels WHERE objoid = ANY (touched) AND label = 'shard key'
+    AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = objoid AND attnum > 0 AND attidentity <> '' OFFSET 0));
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_sequence) THEN
+  IF tables = '{}' THEN
     RETURN;
   END IF;
   WITH found AS MATERIALIZED (
     SELECT a.attrelid, a.attnum, a.attidentity, a.atttypid, s.sequence::bigint, pg_nextoid('pg_attrdef', 'oid', 'pg_attrdef_oid_index') AS id
-    FROM sluice.labels k JOIN pg_attribute a ON a.attrelid = k.objoid AND a.attidentity <> '' AND NOT a.attisdropped, LATERAL (
+    FROM pg_attribute a, LATERAL (
       -- A partition's identity column has its parent's sequence.
       SELECT sequence FROM sluice.column_sequences s JOIN pg_attribute own ON (own.attrelid, own.attnum) = (s.relation, s.attnum)
       WHERE s.relation = ANY (a.attrelid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(a.attrelid))) AND own.attname = a.attname LIMIT 1) s
-    WHERE k.label = 'shard key'
+    WHERE a.attrelid = ANY (tables) AND a.attidentity <> '' AND NOT a.attisdropped
   ), trees AS (
     SELECT *, format(call, 'sluice.next_value'::regproc::oid, 20, format(
       '{CONST :consttype 2205 :consttypmod -1 :constcollid 0 :constlen 4 :constbyval true :constisnull false :location -1 :constvalue 4 [ %s %s %s %s 0 0 0 0 ]} {NEXTVALUEEXPR :seqid %s :typeId 20}',
@@ -190,18 +196,17 @@ BEGIN
   UPDATE pg_attribute a SET attidentity = '', atthasdef = true FROM found WHERE (a.attrelid, a.attnum) = (found.attrelid, found.attnum);
 END $$;
 
--- Undoes hide_identities for as long as a DDL statement runs, in the tables that its text may name, or in all if it is NULL.
-CREATE FUNCTION sluice.show_identities(statement text) RETURNS void LANGUAGE plpgsql AS $$
+-- Undoes hide_identities for as long as a DDL statement runs.
+CREATE FUNCTION pg_sluice.show_identities(named oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  tables CONSTANT oid[] := ARRAY(SELECT objoid FROM pg_seclabel WHERE objoid = ANY (named) AND provider = 'sluice identity');
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_seclabel WHERE provider = 'sluice identity') THEN
+  IF tables = '{}' THEN
     RETURN;
   END IF;
-  WITH RECURSIVE named (relation) AS (
-    SELECT objoid FROM pg_seclabel JOIN pg_class c ON c.oid = objoid WHERE provider = 'sluice identity'
-      AND (statement IS NULL OR strpos(lower(statement), lower(replace(relname, '"', '""'))) > 0)
-    UNION SELECT inhrelid FROM pg_inherits JOIN named ON inhparent = relation
-  ), hidden AS (
-    DELETE FROM pg_seclabel WHERE provider = 'sluice identity' AND objoid IN (TABLE named) RETURNING objoid, objsubid, label
+  PERFORM pg_sluice.touch(tables);
+  WITH hidden AS (
+    DELETE FROM pg_seclabel WHERE provider = 'sluice identity' AND objoid = ANY (tables) RETURNING objoid, objsubid, label
   ), defaults AS (
     DELETE FROM pg_attrdef USING hidden WHERE (adrelid, adnum) = (objoid, objsubid::smallint) RETURNING oid
   ), dependencies AS (

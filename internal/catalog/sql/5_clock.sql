@@ -66,36 +66,34 @@ END $$;
 CREATE FUNCTION sluice.is_users(schema oid, function name) RETURNS boolean LANGUAGE sql STABLE
   RETURN schema <> 'pg_catalog'::regnamespace AND (schema <> to_regnamespace('sluice') OR function ^@ 'default_');
 
--- Applies with_clock to the expressions that this transaction has stored, or to all, in one catalog if that is given.
-CREATE FUNCTION sluice.bind_stored(old_too boolean, only_in text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+-- Applies with_clock to the expressions that this transaction has stored, or to old ones too.
+CREATE FUNCTION pg_sluice.bind_stored(touched oid[], written regclass[], old_too boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  keyword CONSTANT text := 'SQLVALUEFUNCTION :op [0-8] |' || sluice.conversions_pattern();
+  keyword text;
   place record;
 BEGIN
-  FOR place IN SELECT catalog, field, owner, id FROM (
-    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin FROM pg_attrdef
-      WHERE (old_too OR sluice.wrote('{pg_attrdef}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin FROM pg_constraint
-      WHERE (old_too OR sluice.wrote('{pg_constraint}')) AND oid >= 16384 AND conbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_policy', 'polqual', polrelid, oid, polqual FROM pg_policy
-      WHERE (old_too OR sluice.wrote('{pg_policy}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_policy', 'polwithcheck', polrelid, oid, polwithcheck FROM pg_policy
-      WHERE (old_too OR sluice.wrote('{pg_policy}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual FROM pg_trigger
-      WHERE (old_too OR sluice.wrote('{pg_trigger}')) AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_rewrite', 'ev_action', ev_class, oid, ev_action FROM pg_rewrite
-      WHERE (old_too OR sluice.wrote('{pg_rewrite}')) AND oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_rewrite', 'ev_qual', ev_class, oid, ev_qual FROM pg_rewrite
-      WHERE (old_too OR sluice.wrote('{pg_rewrite}')) AND oid >= 16384 AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-    UNION ALL SELECT 'pg_proc', 'prosqlbody', 0, oid, prosqlbody FROM pg_proc
-      WHERE (old_too OR sluice.wrote('{pg_proc}')) AND oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
-    UNION ALL SELECT 'pg_proc', 'proargdefaults', 0, oid, proargdefaults FROM pg_proc
-      WHERE (old_too OR sluice.wrote('{pg_proc}')) AND oid >= 16384 AND CASE WHEN old_too OR sluice.is_own(tableoid, ctid, xmin) THEN sluice.is_users(pronamespace, proname) END
-    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin FROM pg_type
-      WHERE (old_too OR sluice.wrote('{pg_type}')) AND oid >= 16384 AND typdefaultbin IS NOT NULL AND (old_too OR sluice.is_own(tableoid, ctid, xmin))
-  ) AS stored (catalog, field, owner, id, expression)
-  WHERE catalog = coalesce(only_in, catalog) AND CASE WHEN expression::text ~ keyword THEN sluice.with_clock(expression)::text <> expression::text END
+  IF NOT (written && '{pg_attrdef, pg_constraint, pg_policy, pg_trigger, pg_rewrite, pg_proc}' OR 0 = ANY (touched)) THEN
+    RETURN;
+  END IF;
+  FOR place IN SELECT * FROM (
+    SELECT 'pg_attrdef', 'adbin', adrelid, oid, adbin, ctid, xmin FROM pg_attrdef WHERE 'pg_attrdef'::regclass = ANY (written) AND adrelid = ANY (touched)
+    UNION ALL SELECT 'pg_constraint', 'conbin', conrelid, oid, conbin, ctid, xmin FROM pg_constraint
+      WHERE 'pg_constraint'::regclass = ANY (written) AND conrelid = ANY (touched) AND oid >= 16384
+    UNION ALL SELECT 'pg_policy', field, polrelid, oid, tree, ctid, xmin FROM pg_policy, LATERAL (VALUES ('polqual', polqual), ('polwithcheck', polwithcheck)) AS v (field, tree)
+      WHERE 'pg_policy'::regclass = ANY (written) AND polrelid = ANY (touched)
+    UNION ALL SELECT 'pg_trigger', 'tgqual', tgrelid, oid, tgqual, ctid, xmin FROM pg_trigger
+      WHERE 'pg_trigger'::regclass = ANY (written) AND tgrelid = ANY (touched) AND NOT tgisinternal
+    UNION ALL SELECT 'pg_rewrite', field, ev_class, oid, tree, ctid, xmin FROM pg_rewrite, LATERAL (VALUES ('ev_action', ev_action), ('ev_qual', ev_qual)) AS v (field, tree)
+      WHERE 'pg_rewrite'::regclass = ANY (written) AND ev_class = ANY (touched)
+    UNION ALL SELECT 'pg_proc', field, 0, oid, tree, ctid, xmin FROM pg_proc, LATERAL (VALUES ('prosqlbody', prosqlbody), ('proargdefaults', proargdefaults)) AS v (field, tree)
+      WHERE 'pg_proc'::regclass = ANY (written) AND oid >= 16384 AND CASE WHEN old_too OR age(xmin) <= 0 THEN sluice.is_users(pronamespace, proname) END
+    UNION ALL SELECT 'pg_type', 'typdefaultbin', 0, oid, typdefaultbin, ctid, xmin FROM pg_type WHERE 'pg_type'::regclass = ANY (written) AND 0 = ANY (touched) AND oid >= 16384
+  ) AS stored (catalog, field, owner, id, expression, address, writer)
+  WHERE expression IS NOT NULL AND (old_too OR age(writer) <= 0)
   LOOP
+    keyword := coalesce(keyword, 'SQLVALUEFUNCTION :op [0-8] |' || sluice.conversions_pattern());
+    CONTINUE WHEN place.expression::text !~ keyword;
+    CONTINUE WHEN NOT (old_too OR sluice.is_own(place.catalog::regclass, place.address, place.writer)) OR sluice.with_clock(place.expression)::text = place.expression::text;
     EXECUTE format('UPDATE %I SET %I = sluice.with_clock(%2$I) WHERE oid = $1', place.catalog, place.field) USING place.id;
     DELETE FROM pg_depend WHERE (classid, objid, refclassid) = (place.catalog::regclass, place.id, 'pg_proc'::regclass)
       AND refobjid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND proname ^@ 'clock ');
@@ -116,8 +114,8 @@ CREATE FUNCTION sluice.unwrap_checks(tables oid[], check_name name, keywords boo
     FROM pg_constraint WHERE conrelid IN (TABLE family) AND conname = check_name AND contype = 'c'
   ), unbound AS (
     UPDATE pg_constraint SET conbin = sluice.node_tree(textout(tree)) FROM bare WHERE oid = id AND tree <> conbin::text RETURNING conrelid
-  )
-  UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound);
+  ), reread AS (UPDATE pg_class SET relname = relname WHERE oid IN (TABLE unbound) RETURNING oid)
+  SELECT pg_sluice.touch(ARRAY(TABLE reread));
 $$;
 
 CREATE FUNCTION sluice.unbind_check(relation text, check_name text, keywords boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -130,7 +128,7 @@ END $$;
 CREATE FUNCTION sluice.rebind_checks(starts boolean, tag text, command text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT starts THEN
-    PERFORM sluice.bind_stored(false, 'pg_constraint');
+    PERFORM pg_sluice.bind_stored(touched, '{pg_constraint}', false) FROM pg_sluice.survey('objects');
     RETURN;
   END IF;
   PERFORM sluice.unwrap_checks(ARRAY(SELECT c.oid FROM sluice.tables JOIN pg_class c USING (oid)
@@ -281,7 +279,7 @@ END $$;
 -- Follows a command of a block, which may use what that made before the gateway has seen it.
 CREATE FUNCTION sluice.bind_made() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM sluice.bind_stored(false);
+  PERFORM pg_sluice.bind_stored(touched, written, false) FROM pg_sluice.survey('objects');
   UPDATE pg_proc SET prosrc = sluice.with_clock_calls(sluice.with_notify_calls(prosrc, prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')), '/*made*/')
   WHERE oid IN (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag IN ('CREATE FUNCTION', 'CREATE PROCEDURE')) AND prosrc <> '';
 END $$;

@@ -31,6 +31,14 @@ BEGIN
   FROM unnest(sluice.with_indexes(tables)) oid INTO scans, files;
 END $$;
 
+-- Each table's number of columns, its file, and the scans of it and of its indexes.
+CREATE FUNCTION pg_sluice.table_states() RETURNS TABLE (oid oid, relnatts smallint, relfilenode oid, scans bigint) LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY SELECT c.oid, c.relnatts, c.relfilenode, pg_stat_get_xact_numscans(c.oid)
+    + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0)::bigint FROM pg_index WHERE indrelid = c.oid AND indisvalid)
+  FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relnamespace <> to_regnamespace('sluice');
+END $$;
+
 -- Numbers that change when rows are used. Files change with TRUNCATE, CLUSTER and REINDEX, which fire no event trigger.
 CREATE FUNCTION sluice.use_of_rows() RETURNS jsonb LANGUAGE sql AS $$
   WITH RECURSIVE spread (oid) AS (
@@ -94,7 +102,7 @@ CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE plpgsql SET datest
 BEGIN
   RETURN (WITH filled AS MATERIALIZED (
     SELECT oid, (was -> 0)::integer AS had, (was ->> 1)::oid <> relfilenode AS rewritten
-    FROM sluice.tables JOIN (SELECT key::oid, value FROM sluice.progress, jsonb_each(tables)) AS before (oid, was) USING (oid)
+    FROM sluice.progress, jsonb_each(tables) AS before (id, was), LATERAL (SELECT * FROM pg_class WHERE oid = id::oid OFFSET 0) c
     WHERE ((was -> 0)::integer, (was ->> 1)::oid) <> (relnatts, relfilenode)
   ), added AS MATERIALIZED (
     SELECT attrelid, attnum, attname, atttypid, atttypmod, atthasmissing FROM filled JOIN pg_attribute ON attrelid = filled.oid AND attnum > had AND NOT attisdropped
@@ -124,10 +132,10 @@ BEGIN
   PERFORM sluice.refuse_code('the shards can only draw from a sequence that a new column''s default names', 'Add a column, and fill it with UPDATE.') FROM sluice.progress
   WHERE sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (rewritten)) AND sluice.draws() > draws;
   PERFORM sluice.refuse_code(format('the shards cannot compute a column''s values from the rows of %s', oid::regclass), 'Add the column without a default, and fill it with UPDATE.')
-  FROM sluice.tables JOIN (SELECT key::oid, value FROM sluice.progress, jsonb_each(tables)) AS before (oid, was) USING (oid)
-  WHERE filled <> '{}' AND oid <> ALL (filled) AND sluice.shard_count() > 1
+  FROM (SELECT oid, (SELECT label FROM sluice.labels WHERE objoid = oid AND classoid = 'pg_class'::regclass) FROM sluice.progress, pg_sluice.table_states()
+    WHERE filled <> '{}' AND sluice.shard_count() > 1 AND scans > (tables -> oid::text -> 2)::bigint OFFSET 0) AS scanned (oid, placement)
+  WHERE oid <> ALL (filled)
     AND (placement = 'shard key' OR placement IS NULL AND sluice.own_shard() <> 0 AND EXISTS (SELECT FROM sluice.shard_keys WHERE relation = ANY (filled)))
-    AND (sluice.scans(ARRAY[oid])).scans > (was -> 2)::bigint
     AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = oid AND inhparent = ANY (filled))
     AND NOT (oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(oid))) && ARRAY(
       SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint k, sluice.progress WHERE contype = 'f' AND k.ctid <> ALL (keys));
@@ -145,31 +153,43 @@ CREATE FUNCTION sluice.note_command(event text, tag text, stack text, path text)
   SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   starts CONSTANT boolean := event = 'ddl_command_start';
-  in_block CONSTANT boolean := sluice.changing() = 'block';
   fills CONSTANT boolean := tag IN ('ALTER TABLE', 'ALTER TYPE');
+  in_block boolean;
   p record;
   filled jsonb;
 BEGIN
-  UPDATE sluice.progress SET depth = depth + CASE WHEN starts THEN 1 ELSE -1 END RETURNING depth, commands INTO p;
-  IF NOT FOUND OR p.depth <> starts::integer THEN
+  IF NOT EXISTS (TABLE sluice.outset) THEN
+    PERFORM sluice.hide_scaffold(event, tag);
     RETURN;
   END IF;
-  PERFORM sluice.follow_series(starts) WHERE in_block AND sluice.own_shard() = 0;
+  UPDATE sluice.progress SET depth = depth + CASE WHEN starts THEN 1 ELSE -1 END RETURNING depth, commands, named INTO p;
+  IF p.depth <> starts::integer THEN
+    RETURN;
+  END IF;
+  in_block := p.named IS NULL AND sluice.changing() = 'block';
+  IF in_block AND sluice.own_shard() = 0 THEN
+    PERFORM sluice.follow_series(starts);
+  END IF;
   IF in_block AND tag IN ('ALTER TABLE', 'CREATE TABLE') AND sluice.command_text(stack) ~* '\mcheck\M' THEN
     PERFORM sluice.rebind_checks(starts, tag, sluice.command_text(stack));
   END IF;
-  IF starts THEN
+  IF starts AND p.named IS NOT NULL THEN
+    UPDATE sluice.progress SET tables = (SELECT jsonb_object_agg(oid, ARRAY[relnatts, relfilenode::bigint]) FROM pg_class WHERE oid = ANY (p.named) AND relkind IN ('r', 'p', 'm'));
+    RETURN;
+  ELSIF starts THEN
     PERFORM sluice.check_use() WHERE in_block;
     UPDATE sluice.progress SET in_series = false, draws = sluice.draws(), keys = ARRAY(SELECT ctid FROM pg_constraint WHERE contype = 'f'),
-      tables = (SELECT jsonb_object_agg(oid, ARRAY[relnatts, relfilenode::bigint, (sluice.scans(ARRAY[oid])).scans]) FROM sluice.tables)
+      tables = (SELECT jsonb_object_agg(oid, ARRAY[relnatts, relfilenode::bigint, scans]) FROM pg_sluice.table_states())
     WHERE fills;
     RETURN;
   ELSIF fills THEN
     filled := sluice.filled_tables();
-    PERFORM sluice.check_sources(ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t),
-      ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t WHERE (t -> 'Rewritten')::boolean));
+    IF p.named IS NULL THEN
+      PERFORM sluice.check_sources(ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t),
+        ARRAY(SELECT (t ->> 'OID')::oid FROM jsonb_array_elements(filled) t WHERE (t -> 'Rewritten')::boolean));
+    END IF;
     IF sluice.own_shard() <> 0 THEN
-      PERFORM sluice.leave_series();
+      PERFORM sluice.leave_series() WHERE EXISTS (TABLE sluice.series);
     ELSIF sluice.shard_count() > 1 AND filled @? '$[*] ? (@.Rewritten == true).Added[*].Number' THEN
       PERFORM sluice.open_series(filled, coalesce(sluice.command_text(stack), sluice.backend_query()), path);
     END IF;
@@ -190,8 +210,7 @@ DECLARE
   stack pg_catalog.text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  PERFORM sluice.note_command(tg_event, tg_tag, stack, sluice.backend_setting('search_path', false)) FROM sluice.outset;
-  PERFORM sluice.hide_scaffold(tg_event, tg_tag);
+  PERFORM sluice.note_command(tg_event, tg_tag, stack, sluice.backend_setting('search_path', false));
 END $$;
 
 DO $$
@@ -211,12 +230,16 @@ SELECT roleid::regrole::text AS role, member::regrole::text AS member, bool_or(a
 
 -- Custom is a JSON array of the settings that the code names. PostgreSQL lists none that has a dot. Series are those of the shard before.
 -- Calls says that a block may run other code than its own.
-CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, calls boolean, series jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Names, unless null, are those of the tables in a statement that can neither read others nor draw, as the gateway has found at the version since.
+CREATE FUNCTION sluice.begin_notes(custom jsonb, queries boolean, calls boolean, series jsonb, names jsonb, since bigint, token bytea)
+RETURNS void LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM set_config('track_counts', 'on', true);
-  INSERT INTO sluice.progress DEFAULT VALUES;
-  INSERT INTO sluice.series SELECT * FROM jsonb_populate_recordset(NULL::sluice.series, begin_notes.series);
+  INSERT INTO sluice.progress (named) SELECT CASE WHEN names <> 'null' AND version = since + 1 THEN pg_sluice.families(names) END FROM sluice.schema_version;
+  IF series <> '[]' THEN
+    INSERT INTO sluice.series SELECT * FROM jsonb_populate_recordset(NULL::sluice.series, begin_notes.series);
+  END IF;
   IF sluice.changing() <> 'block' THEN
     INSERT INTO sluice.outset (settings) VALUES ('{"TimeZone": null}');
     RETURN;
@@ -228,7 +251,7 @@ BEGIN
       SELECT name FROM pg_show_all_settings() WHERE context = 'user' AND name !~ '^(transaction_|search_path$|jit$|max_parallel_workers_per_gather$)'
       UNION SELECT 'role' UNION SELECT name FROM (
         SELECT jsonb_array_elements_text(custom) UNION SELECT split_part(unnest(proconfig), '=', 1) FROM pg_proc WHERE oid >= 16384
-      ) AS named (name) WHERE strpos(name, '.') > 0) AS names),
+      ) AS named (name) WHERE strpos(name, '.') > 0) AS settable),
     (SELECT jsonb_agg(m) FROM sluice.memberships m), sluice.digest(), ARRAY(SELECT version FROM sluice.definitions), queries;
   UPDATE sluice.progress SET used = sluice.use_of_rows();
   UPDATE sluice.outset SET unexcused = (used -> 'unexcused')::bigint FROM sluice.progress;
@@ -240,7 +263,7 @@ DECLARE
   notes jsonb;
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.follow_series(true) WHERE sluice.own_shard() = 0;
+  PERFORM sluice.follow_series(true) WHERE sluice.own_shard() = 0 AND EXISTS (TABLE sluice.series);
   -- A column is known by its number. These tell what has become of each that a command added.
   SELECT jsonb_build_object('Commands', (SELECT jsonb_agg(note ORDER BY n) FROM sluice.commands), 'Series', (SELECT jsonb_agg(s)::text FROM sluice.series s),
     'Columns', (SELECT jsonb_agg(jsonb_build_object('Table', attrelid::bigint, 'Number', attnum, 'Name', attname, 'Once', atthasmissing,

@@ -2,10 +2,11 @@
 -- The other shards keep copies, without stamps, so that a gateway can do without shard 0.
 -- A key is a letter (r relation, f function, t type, u role, h operators and casts) and an OID.
 
-CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE SET jit = off :BY_INDEX AS $$
 BEGIN
   RETURN (SELECT json_build_object('Format', :FORMAT, 'Starts', l.starts, 'Halves', l.halves, 'Revision', v.version,
     'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.dropped > since),
+    'Dropped', (SELECT json_agg(key) FROM sluice.dropped_objects d WHERE v.version > since AND d.version > since),
     'Changed', (SELECT json_object_agg(key, description) FROM sluice.objects o WHERE v.version > since AND o.version > since))
   FROM sluice.schema_version v, sluice.layout l);
 END $$;
@@ -21,34 +22,46 @@ BEGIN
     ELSE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass) END);
 END $$;
 
-CREATE VIEW sluice.stamps AS
-SELECT 'r' AS kind, relation AS oid, sum(hashtid(ctid)::bigint + xmin::text::bigint)::bigint AS stamp FROM (
-  SELECT oid, ctid, xmin, relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND relnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
-    FROM pg_class WHERE oid >= 16384
-  UNION ALL SELECT attrelid, ctid, xmin, false FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
-  UNION ALL SELECT adrelid, ctid, xmin, false FROM pg_attrdef
-  UNION ALL SELECT indrelid, ctid, xmin, false FROM pg_index WHERE indrelid >= 16384
-  UNION ALL SELECT indrelid, i.ctid, i.xmin, false FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indexrelid >= 16384 AND i.oid >= 16384
-  UNION ALL SELECT conrelid, ctid, xmin, false FROM pg_constraint WHERE conrelid >= 16384
-  UNION ALL SELECT tgrelid, ctid, xmin, false FROM pg_trigger WHERE NOT tgisinternal OR tgfoid IN ('pg_sluice.watch'::regproc, (SELECT to_regproc('pg_sluice.capture_truncate')))
-  UNION ALL SELECT ev_class, ctid, xmin, false FROM pg_rewrite WHERE ev_class >= 16384
-  UNION ALL SELECT polrelid, ctid, xmin, false FROM pg_policy
-  UNION ALL SELECT inhrelid, ctid, xmin, false FROM pg_inherits
-  UNION ALL SELECT objoid, ctid, xmin, false FROM pg_seclabel
-) AS rows (relation, ctid, xmin, wanted) GROUP BY relation HAVING bool_or(wanted)
-UNION ALL
-SELECT 'f', p.oid, hashtid(p.ctid)::bigint + p.xmin::text::bigint + coalesce(hashtext(label), 0) 
-  + (probin IS NULL AND sluice.is_implicit(p.oid))::int
-FROM pg_proc p LEFT JOIN sluice.labels ON objoid = p.oid AND classoid = 'pg_proc'::regclass
-WHERE p.oid >= 16384 AND (pronamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas))
-  OR pronamespace = to_regnamespace('sluice') AND proname ^@ 'default_')
-UNION ALL
-SELECT 't', t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
-  WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(pg_enum.oid || ' ' || enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
-  WHEN typtype = 'd' THEN (SELECT coalesce(sum(oid::bigint), 0)::bigint FROM pg_constraint WHERE contypid = t.oid)
-  WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint + hashtext(attname)) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
-  ELSE 0 END
-FROM pg_type t WHERE t.oid >= 16384 AND typnamespace = ANY (ARRAY(SELECT oid FROM sluice.user_schemas));
+CREATE FUNCTION pg_sluice.is_user_schema(schema oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN NOT schema::regnamespace::text ~ '^("?pg_|sluice$|information_schema$)';
+
+-- A stamp changes whenever a catalog row of its object does. These give those of the users' objects among some OIDs.
+CREATE FUNCTION pg_sluice.relation_stamps(given oid[]) RETURNS TABLE (id oid, stamp bigint) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  ids CONSTANT oid[] := ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (given) AND relkind IN ('r', 'p', 'v', 'm', 'S', 'f') AND pg_sluice.is_user_schema(relnamespace));
+BEGIN
+  RETURN QUERY SELECT relation, sum(hashtid(ctid)::bigint + xmin::text::bigint)::bigint FROM (
+    SELECT oid, ctid, xmin FROM pg_class WHERE oid = ANY (ids)
+    UNION ALL SELECT attrelid, ctid, xmin FROM pg_attribute WHERE attrelid = ANY (ids) AND attnum > 0
+    UNION ALL SELECT adrelid, ctid, xmin FROM pg_attrdef WHERE adrelid = ANY (ids)
+    UNION ALL SELECT indrelid, ctid, xmin FROM pg_index WHERE indrelid = ANY (ids)
+    UNION ALL SELECT indrelid, i.* FROM pg_index, LATERAL (SELECT ctid, xmin FROM pg_class WHERE oid = indexrelid OFFSET 0) i WHERE indrelid = ANY (ids)
+    UNION ALL SELECT conrelid, ctid, xmin FROM pg_constraint WHERE conrelid = ANY (ids)
+    UNION ALL SELECT tgrelid, ctid, xmin FROM pg_trigger WHERE tgrelid = ANY (ids)
+    UNION ALL SELECT ev_class, ctid, xmin FROM pg_rewrite WHERE ev_class = ANY (ids)
+    UNION ALL SELECT polrelid, ctid, xmin FROM pg_policy WHERE polrelid = ANY (ids)
+    UNION ALL SELECT inhrelid, ctid, xmin FROM pg_inherits WHERE inhrelid = ANY (ids)
+    UNION ALL SELECT inhrelid, up.* FROM pg_inherits i, LATERAL (SELECT ctid, xmin FROM pg_inherits WHERE inhrelid = i.inhparent OFFSET 0) up WHERE inhrelid = ANY (ids)
+    UNION ALL SELECT objoid, ctid, xmin FROM pg_seclabel WHERE objoid = ANY (ids)
+  ) AS rows (relation, ctid, xmin) GROUP BY relation;
+END $$;
+
+CREATE FUNCTION pg_sluice.function_stamps(given oid[]) RETURNS TABLE (id oid, stamp bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT p.oid, hashtid(p.ctid)::bigint + p.xmin::text::bigint + (probin IS NULL AND sluice.is_implicit(p.oid))::int
+    + coalesce((SELECT hashtext(label) FROM sluice.labels WHERE objoid = p.oid AND classoid = 'pg_proc'::regclass), 0)
+  FROM pg_proc p WHERE p.oid = ANY (given) AND (pg_sluice.is_user_schema(pronamespace) OR proname ^@ 'default_' AND pronamespace = to_regnamespace('sluice'));
+END $$;
+
+CREATE FUNCTION pg_sluice.type_stamps(given oid[]) RETURNS TABLE (id oid, stamp bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT t.oid, hashtid(t.ctid)::bigint + t.xmin::text::bigint + CASE
+    WHEN typtype = 'e' THEN (SELECT coalesce(sum(hashtext(pg_enum.oid || ' ' || enumlabel)), 0) FROM pg_enum WHERE enumtypid = t.oid)
+    WHEN typtype = 'd' THEN (SELECT coalesce(sum(hashtid(ctid)::bigint + xmin::text::bigint), 0)::bigint FROM pg_constraint WHERE contypid = t.oid)
+    WHEN typtype = 'c' THEN (SELECT coalesce(sum((atttypid::bigint + attcollation::bigint + hashtext(attname)) * attnum), 0)::bigint FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0)
+    ELSE 0 END
+  FROM pg_type t WHERE t.oid = ANY (given) AND pg_sluice.is_user_schema(typnamespace);
+END $$;
 
 CREATE FUNCTION sluice.column_names(relation oid, numbers smallint[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -114,8 +127,9 @@ BEGIN
 END $$;
 
 -- Whether a table's partitions go by the hash of an enum, or of a value with one inside.
-CREATE FUNCTION sluice.hashes_enum(target oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-  WITH RECURSIVE hashed (type) AS (
+CREATE FUNCTION sluice.hashes_enum(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (WITH RECURSIVE hashed (type) AS (
     SELECT atttypid FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid
     WHERE partrelid = target AND partstrat = 'h' AND attnum = ANY (partattrs)
     UNION SELECT number[1]::oid FROM pg_partitioned_table, regexp_matches(partexprs::text, 'type(?:id)? (\d+) ', 'g') AS named (number)
@@ -123,31 +137,75 @@ CREATE FUNCTION sluice.hashes_enum(target oid) RETURNS boolean LANGUAGE sql STAB
     UNION SELECT part FROM hashed JOIN pg_type t ON t.oid = type, LATERAL (VALUES (typbasetype), (typelem)
       UNION SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)
       UNION SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) AS parts (part)
-  ) SELECT EXISTS (SELECT FROM hashed JOIN pg_type t ON t.oid = type WHERE typtype = 'e');
-$$;
+  ) SELECT EXISTS (SELECT FROM hashed JOIN pg_type t ON t.oid = type WHERE typtype = 'e'));
+END $$;
 
 CREATE FUNCTION sluice.is_on(options text[], name text) RETURNS boolean LANGUAGE sql IMMUTABLE
   RETURN (SELECT option_value::boolean FROM pg_options_to_table(options) WHERE option_name = name);
 
+-- A query takes time to start even where it finds nothing, so each part is left out where the relation cannot have it.
 CREATE FUNCTION sluice.describe_relation(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  c pg_class := (SELECT r FROM pg_class r WHERE oid = target);
+  c pg_class;
   placement record;
-  query oid[] := ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = target AND ev_type = '1');
-  policies oid[] := ARRAY(SELECT oid FROM pg_policy WHERE polrelid = target);
-  indexes oid[] := ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target ORDER BY 1);
+  has record;
   d jsonb;
+  entries text;
 BEGIN
+  SELECT * INTO c FROM pg_class WHERE oid = target;
   SELECT label, objsubid INTO placement FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass;
-  d := jsonb_strip_nulls(jsonb_build_object(
+  SELECT ARRAY(SELECT oid FROM pg_policy WHERE polrelid = target) AS policies, indexes, unique_keys, checks, foreign_keys, defers, computes
+    INTO has FROM (SELECT coalesce(array_agg(indexrelid ORDER BY indexrelid), '{}') AS indexes, bool_or(indisunique OR indisexclusion) AS unique_keys,
+        bool_or(indexprs IS NOT NULL OR indpred IS NOT NULL) AS computes FROM pg_index WHERE indrelid = target) i,
+      (SELECT bool_or(conbin IS NOT NULL) AS checks, bool_or(contype = 'f') AS foreign_keys, bool_or(condeferrable) AS defers FROM pg_constraint WHERE conrelid = target) k;
+  SELECT jsonb_build_object(
     'OID', target::bigint, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace), 'Name', c.relname,
     'Kind', CASE WHEN c.relkind = 'S' THEN 4 WHEN c.relkind = 'v' THEN 3
       WHEN placement.label = 'reference' THEN 2 WHEN placement.label = 'shard key' THEN 1 ELSE 0 END,
-    'Columns', sluice.describe_columns(target),
-    'Key', (SELECT count(*) FROM pg_attribute WHERE attrelid = target AND attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped),
-    'KeyNumber', placement.objsubid,
-    'Unique', sluice.describe_unique(target), 'GlobalKeys', CASE WHEN placement.label = 'shard key' THEN sluice.describe_global_keys(target) END,
-    'ForeignKeys', sluice.describe_references(target),
+    'Columns', sluice.describe_columns(target), 'Key', count(*) FILTER (WHERE attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped), 'KeyNumber', placement.objsubid,
+    'Unique', CASE WHEN has.unique_keys THEN sluice.describe_unique(target) END,
+    'GlobalKeys', CASE WHEN placement.label = 'shard key' AND has.unique_keys THEN
+      CASE WHEN EXISTS (SELECT FROM sluice.global_indexes WHERE indrelid = target) THEN sluice.describe_global_keys(target) END END,
+    'ForeignKeys', CASE WHEN has.foreign_keys THEN sluice.describe_references(target) END,
+    'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
+    'Bounded', c.relpartbound::text LIKE '% :is_default false %',
+    'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
+    'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
+    'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
+    'Deferrable', has.defers IS TRUE, 'ColumnGrants', count(attacl) > 0, 'Rules', false, 'Reads', '[]'::jsonb, 'Computes', '[]'::jsonb, 'Storage', c.relfilenode::bigint),
+    has.computes OR has.checks OR c.relkind = 'p' OR bool_or(attgenerated <> '')
+    INTO d, has.computes FROM pg_attribute WHERE attrelid = target;
+  -- That of any other partition would change with its siblings, or with its parent's place. An OID would be this shard's.
+  IF d -> 'Bounded' = 'true' THEN
+    d := d || jsonb_build_object('Bound', (SELECT replace(pg_get_partition_constraintdef(target),
+        format('satisfies_hash_partition(%L::oid', inhparent), format('satisfies_hash_partition(%L::regclass::oid', inhparent::regclass))
+      FROM pg_inherits WHERE inhrelid = target AND inhparent = pg_partition_root(target)));
+  END IF;
+  IF c.relkind = 'p' THEN
+    d := d || jsonb_build_object('HashesEnum', nullif(sluice.hashes_enum(target), false),
+      'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
+        WHERE (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')));
+  END IF;
+  IF c.relhasrules OR c.relkind IN ('v', 'm') OR has.policies <> '{}' THEN
+    d := d || pg_sluice.describe_reads(c, has.policies);
+  END IF;
+  -- Each distributed table has one trigger, which no description tells of.
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgfoid NOT IN ('pg_sluice.evict'::regproc, 'sluice.misplaced'::regproc)) THEN
+    d := d || pg_sluice.describe_triggers(target);
+    has.computes := true;
+    -- A key's entries that are made anew are in a new table, which an older snapshot finds empty.
+    entries := (SELECT string_agg(to_regclass(pg_sluice.entries(key))::oid::text, ' ' ORDER BY key) FROM sluice.key_triggers WHERE tgrelid = target AND NOT fills);
+  END IF;
+  IF has.computes THEN
+    d := d || pg_sluice.describe_expressions(target, has.indexes);
+  END IF;
+  d := jsonb_strip_nulls(d);
+  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, entries), 0) & 9223372036854775807);
+END $$;
+
+CREATE FUNCTION pg_sluice.describe_triggers(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object(
     'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
         tgtype & 60 | CASE WHEN tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
       FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
@@ -157,6 +215,16 @@ BEGIN
         'Deferrable', nullif(tgdeferrable, false),
         'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
       FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
+    'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1));
+END $$;
+
+-- What a view's query, or a table's policies, add to a read.
+CREATE FUNCTION pg_sluice.describe_reads(c pg_class, policies oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  target CONSTANT oid := c.oid;
+  query CONSTANT oid[] := ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = target AND ev_type = '1');
+BEGIN
+  RETURN jsonb_build_object(
     'Definition', CASE WHEN c.relkind IN ('v', 'm') THEN rtrim(pg_get_viewdef(target), ';') END,
     'Owner', CASE WHEN c.relkind IN ('v', 'm') AND sluice.is_on(c.reloptions, 'security_invoker') IS NOT TRUE THEN pg_get_userbyid(c.relowner) END,
     'Barrier', CASE WHEN c.relkind = 'v' THEN sluice.is_on(c.reloptions, 'security_barrier') END,
@@ -166,43 +234,30 @@ BEGIN
       FROM pg_rewrite w, regexp_matches(ev_action::text, ' :opno (\d{5,10}) ', 'g') AS used (number)
       JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
       WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
-    'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
-    'Bounded', c.relpartbound::text LIKE '% :is_default false %',
-    -- That of any other partition would change with its siblings, or with its parent's place. An OID would be this shard's.
-    'Bound', CASE WHEN c.relpartbound::text LIKE '% :is_default false %' THEN (SELECT replace(pg_get_partition_constraintdef(target),
-        format('satisfies_hash_partition(%L::oid', inhparent), format('satisfies_hash_partition(%L::regclass::oid', inhparent::regclass))
-      FROM pg_inherits WHERE inhrelid = target AND inhparent = pg_partition_root(target)) END,
-    'PartitionKey', (SELECT array_agg(attname ORDER BY attnum) FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (target, objsubid)
-      WHERE c.relkind = 'p' AND (classid, objid, refobjid, deptype) = ('pg_class'::regclass, target, target, 'i')),
-    'HashesEnum', CASE WHEN c.relkind = 'p' THEN nullif(sluice.hashes_enum(target), false) END,
-    'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
-    'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
-    'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),
-    'Deferrable', EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND condeferrable),
     'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1' AND NOT (c.relkind = 'v' AND pg_get_ruledef(oid) LIKE '% DO INSTEAD NOTHING;'
       AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, target, 'e')))), -- as on PostGIS's geometry_columns
-    'ColumnGrants', EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attacl IS NOT NULL),
     'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint)
       -- A policy always depends on its own table, but only reads it if a subquery names it.
       || ARRAY(SELECT DISTINCT target::bigint FROM pg_policy WHERE polrelid = target AND concat(polqual, polwithcheck) LIKE '%:relid ' || target || ' %'),
     'Calls', sluice.used_by('pg_rewrite', query, 'pg_proc') || sluice.used_by('pg_policy', policies, 'pg_proc'),
+    'Policies', (SELECT array_agg(pg_get_expr(e, target) ORDER BY polname, n) FROM pg_policy, LATERAL (VALUES (1, polqual), (2, polwithcheck)) AS v (n, e)
+      WHERE polrelid = target AND e IS NOT NULL),
+    'ClockInReads', (SELECT true FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid = ANY (query) AND c.relkind = 'v'
+      UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1));
+END $$;
+
+-- What indexes, checks, generated columns, a partition key and triggers' conditions add to a write.
+CREATE FUNCTION pg_sluice.describe_expressions(target oid, indexes oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN jsonb_build_object(
     'Computes', sluice.used_by('pg_class', indexes || target, 'pg_proc')
       || sluice.used_by('pg_constraint', ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = target), 'pg_proc')
       || sluice.used_by('pg_attrdef', ARRAY(SELECT d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
         WHERE adrelid = target AND attgenerated <> ''), 'pg_proc')
       || sluice.used_by('pg_trigger', ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL AND NOT tgisinternal), 'pg_proc'),
-    'Policies', (SELECT array_agg(pg_get_expr(e, target)) FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS v (e)
-      WHERE polrelid = target AND e IS NOT NULL),
     'Checks', (SELECT array_agg(pg_get_expr(conbin, target) ORDER BY conname) FROM pg_constraint WHERE conrelid = target AND contype = 'c'),
-    'ClockInReads', (SELECT true FROM (SELECT ev_action::text FROM pg_rewrite WHERE oid = ANY (query) AND c.relkind = 'v'
-      UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
-    'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target
-      UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1),
-    'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1),
-    'Storage', c.relfilenode::bigint));
-  -- A key's entries that are made anew are in a new table, which an older snapshot finds empty.
-  RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, (SELECT string_agg(to_regclass(pg_sluice.entries(key))::oid::text, ' ' ORDER BY key)
-    FROM sluice.key_triggers WHERE tgrelid = target AND NOT fills)), 0) & 9223372036854775807);
+    'ClockInWrites', (SELECT true FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = target AND conbin IS NOT NULL
+      UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgrelid = target AND tgqual IS NOT NULL) AS s (e) WHERE sluice.reads_clock(e) LIMIT 1));
 END $$;
 
 CREATE FUNCTION sluice.describe_function(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -274,88 +329,126 @@ BEGIN
       FROM pg_cast JOIN calls ON function = castfunc WHERE told AND greatest(castsource, casttarget) >= 16384)));
 END $$;
 
--- The relations and types that a statement on tables may have changed.
-CREATE FUNCTION sluice.touched() RETURNS oid[] LANGUAGE plpgsql AS $$
-DECLARE
-  relations oid[] := sluice.locked();
-BEGIN
-  RETURN relations || ARRAY(
-    SELECT indrelid FROM pg_index WHERE indexrelid = ANY (relations)
-    UNION SELECT reltype FROM pg_class WHERE oid = ANY (relations)
-    UNION SELECT oid FROM pg_type WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin)
-    UNION SELECT conrelid FROM pg_constraint WHERE conrelid >= 16384 AND sluice.is_own(tableoid, ctid, xmin));
-END $$;
-
 -- The schema version that first described an object, which is 0 if that was in 0.3.0 or before. OIDs wrap around, and so give no order.
-CREATE FUNCTION sluice.birth(object text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION pg_sluice.birth(object text, now bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN jsonb_build_object('Born', coalesce((SELECT coalesce((description -> 'Born')::bigint, 0) FROM sluice.objects WHERE key = object),
-    (SELECT version FROM sluice.schema_version)));
+  RETURN jsonb_build_object('Born', coalesce((SELECT coalesce((description -> 'Born')::bigint, 0) FROM sluice.objects WHERE key = object), now));
 END $$;
 
--- Describes the objects that changed. scope says where to look: 'tables' only at those touched, and empty at all.
--- A new name can also show in others' descriptions: 'column' is for one that only views and foreign keys can hold, and 'any' for any other.
-CREATE FUNCTION sluice.describe(scope text) RETURNS void LANGUAGE plpgsql
+-- Describes the objects that have changed, and those whose keys are given as holders: their descriptions may hold a name that has.
+-- The scope is that of pg_sluice.survey, or 'anew' to describe all objects whatever their stamps.
+CREATE FUNCTION pg_sluice.describe(scope text, touched oid[], written regclass[], holders text[]) RETURNS void LANGUAGE plpgsql
   SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET timezone = 'UTC' SET extra_float_digits = 3 SET bytea_output = 'hex'
-  SET standard_conforming_strings = on SET quote_all_identifiers = off SET plan_cache_mode = force_generic_plan
-  -- Statistics on the catalogs lag far behind a migration, and a cached plan outlives them.
-  SET enable_seqscan = off SET enable_mergejoin = off AS $$
+  SET standard_conforming_strings = on SET quote_all_identifiers = off SET jit = off :BY_INDEX AS $$
 DECLARE
-  holders oid[];
-  touched oid[] := CASE WHEN scope = 'tables' AND NOT EXISTS (SELECT FROM pg_proc WHERE proname >= 'default_' AND proname < 'default`' AND sluice.is_own(tableoid, ctid, xmin))
-    THEN sluice.touched() END;
-  keys text[] := ARRAY(SELECT kind || oid FROM unnest(touched) oid, unnest('{r,t}'::text[]) kind);
+  searches CONSTANT boolean := scope NOT IN ('tables', 'objects');
+  beyond CONSTANT boolean := 0 = ANY (touched);
+  now bigint;
+  held oid[] := '{}';
+  types oid[];
+  functions oid[];
+  sought text[] := '{}';
+  present text[] := '{}';
+  o record;
 BEGIN
-  IF scope = 'column' THEN
-    holders := ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 UNION SELECT conrelid FROM pg_constraint
-      WHERE confrelid = ANY (sluice.locked()));
+  IF holders <> '{}' THEN
+    UPDATE sluice.objects SET stamp = 0 WHERE key = ANY (holders);
+    held := ARRAY(SELECT substr(key, 2)::oid FROM unnest(holders) key);
   END IF;
-  WITH present AS MATERIALIZED (
-    SELECT kind || oid AS key, kind, oid, stamp, NULL::jsonb AS description FROM sluice.stamps WHERE touched IS NULL
-    UNION ALL SELECT key, 'u', 0, hashtext(description::text), description FROM sluice.role_descriptions WHERE touched IS NULL
-    UNION ALL SELECT 'h0', 'h', 0, hashtext(hooks::text), hooks FROM sluice.describe_hooks() hooks WHERE touched IS NULL
-    UNION ALL SELECT kind || oid, kind, oid, stamp, NULL FROM sluice.stamps WHERE oid = ANY (touched) AND kind <> 'f'
-  ), stored AS MATERIALIZED (
-    SELECT key, stamp FROM sluice.objects WHERE touched IS NULL UNION ALL SELECT key, stamp FROM sluice.objects WHERE key = ANY (keys)
-  ), differing AS MATERIALIZED (
-    SELECT key, p.kind, p.oid, p.stamp, p.description FROM present p FULL JOIN stored o USING (key)
-    WHERE scope = 'any' OR p.oid = ANY (holders) OR p.stamp IS DISTINCT FROM o.stamp
-  ), dropped AS (
-    DELETE FROM sluice.objects WHERE key = ANY (ARRAY(SELECT key FROM differing WHERE kind IS NULL))
-  ), noted AS (
-    UPDATE sluice.schema_version SET dropped = version WHERE EXISTS (SELECT FROM differing WHERE kind IS NULL)
-  )
-  INSERT INTO sluice.objects AS o
-  SELECT key, stamp, (SELECT version FROM sluice.schema_version), CASE kind WHEN 'r' THEN sluice.describe_relation(oid) || sluice.birth(key)
-    WHEN 'f' THEN sluice.describe_function(oid) || sluice.birth(key) WHEN 't' THEN sluice.describe_type(oid) ELSE description END
-  FROM differing WHERE kind IS NOT NULL
-  ON CONFLICT (key) DO UPDATE SET stamp = excluded.stamp, description = excluded.description,
-    version = CASE WHEN o.description = excluded.description THEN o.version ELSE excluded.version END
-  WHERE (o.stamp, o.description) <> (excluded.stamp, excluded.description);
+  touched := touched || held;
+  SELECT version, touched || ARRAY(SELECT unnest(ARRAY[reltype, (SELECT typarray FROM pg_type WHERE oid = reltype)]) FROM pg_class WHERE oid = ANY (touched) AND reltype <> 0)
+    INTO now, types FROM sluice.schema_version;
+  IF beyond AND written && '{pg_type, pg_enum, pg_constraint}' THEN
+    types := types || ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND (searches OR age(xmin) <= 0 OR typtype IN ('e', 'd')));
+  END IF;
+  -- A label, or what calls a function unnamed, changes no row of the function's own.
+  IF beyond AND written && '{pg_seclabel, pg_operator, pg_cast, pg_aggregate, pg_constraint}' THEN
+    functions := ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384);
+  ELSIF 'pg_proc'::regclass = ANY (written) OR held <> '{}' THEN
+    functions := held || ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384 AND age(xmin) <= 0);
+  END IF;
+
+  FOR o IN SELECT *, (SELECT stamp FROM sluice.objects WHERE key = kind || id) AS stored FROM (
+    SELECT 'r' AS kind, * FROM pg_sluice.relation_stamps(touched)
+    UNION ALL SELECT 't', * FROM pg_sluice.type_stamps(types)
+    UNION ALL SELECT 'f', * FROM pg_sluice.function_stamps(functions) WHERE functions IS NOT NULL) stamps
+  LOOP
+    present := array_append(present, o.kind || o.id);
+    CONTINUE WHEN o.stamp = o.stored AND scope <> 'anew';
+    PERFORM pg_sluice.store(o.kind || o.id, o.stamp, now, CASE o.kind WHEN 't' THEN sluice.describe_type(o.id)
+      WHEN 'r' THEN sluice.describe_relation(o.id) || pg_sluice.birth('r' || o.id, now) ELSE sluice.describe_function(o.id) || pg_sluice.birth('f' || o.id, now) END);
+  END LOOP;
+
+  IF held <> '{}' OR written && '{pg_operator, pg_cast, pg_proc, pg_namespace}' THEN
+    PERFORM pg_sluice.store('h0', hashtext(hooks::text), now, hooks) FROM sluice.describe_hooks() hooks;
+  END IF;
+  IF written && '{pg_authid, pg_auth_members, pg_database, pg_namespace, sluice.role_settings, sluice.role_logins, sluice.role_replicators}' THEN
+    FOR o IN SELECT * FROM sluice.role_descriptions LOOP
+      present := array_append(present, o.key);
+      PERFORM pg_sluice.store(o.key, hashtext(o.description::text), now, o.description);
+    END LOOP;
+    sought := ARRAY(SELECT key FROM sluice.objects WHERE key > 'u' AND key < 'v');
+  END IF;
+  IF functions IS NOT NULL THEN
+    sought := sought || ARRAY(SELECT key FROM sluice.objects WHERE key = ANY (ARRAY(SELECT 'f' || unnest(functions)))
+      UNION ALL SELECT key FROM sluice.objects WHERE key > 'f' AND key < 'g' AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = substr(key, 2)::oid OFFSET 0));
+  END IF;
+  sought := ARRAY(SELECT unnest(sought) UNION ALL SELECT key FROM sluice.objects WHERE searches AND key <> 'h0'
+    UNION ALL SELECT key FROM sluice.objects WHERE NOT searches AND key = ANY (ARRAY(SELECT 'r' || unnest(touched) UNION ALL SELECT 't' || unnest(types)))
+    EXCEPT SELECT unnest(present));
+  IF sought <> '{}' THEN
+    PERFORM pg_sluice.forget(sought, now);
+  END IF;
 END $$;
 
-CREATE FUNCTION sluice.describe_changes(since bigint, scope text, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.store(object text, mark bigint, now bigint, described jsonb) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM sluice.authorize(token), sluice.describe(scope), sluice.make_readers();
+  INSERT INTO sluice.objects AS o VALUES (object, mark, now, described)
+  ON CONFLICT (key) DO UPDATE SET stamp = mark, description = described, version = CASE WHEN o.description = described THEN o.version ELSE now END
+  WHERE (o.stamp, o.description) <> (mark, described);
+END $$;
+
+-- A gateway that is more than 1,000 versions behind is told which objects are left, and not which have gone.
+CREATE FUNCTION pg_sluice.forget(keys text[], now bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  oldest bigint;
+BEGIN
+  WITH gone AS (DELETE FROM sluice.objects WHERE key = ANY (keys) RETURNING key)
+  INSERT INTO sluice.dropped_objects SELECT now, key FROM gone ON CONFLICT DO NOTHING;
+  WITH expired AS (DELETE FROM sluice.dropped_objects WHERE version < now - 1000 RETURNING version) SELECT max(version) INTO oldest FROM expired;
+  IF oldest IS NOT NULL THEN
+    UPDATE sluice.schema_version SET dropped = greatest(dropped, oldest);
+  END IF;
+END $$;
+
+-- Describes what the gateway has changed since the statement ended. Holders is a JSON array.
+CREATE FUNCTION sluice.describe_again(scope text, holders jsonb, since bigint, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM pg_sluice.describe(scope, touched, written, ARRAY(SELECT jsonb_array_elements_text(holders))) FROM pg_sluice.survey(scope);
   RETURN sluice.changes(since);
 END $$;
 
--- Applies on another shard what describe_changes gave on shard 0.
-CREATE FUNCTION sluice.copy_changes(changes jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Applies on another shard what sluice.changes gave on shard 0.
+CREATE FUNCTION sluice.copy_changes(changes jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
+DECLARE
+  now bigint;
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM sluice.make_readers();
+  SELECT version INTO now FROM sluice.schema_version;
   IF changes -> 'Keys' <> 'null' THEN
-    DELETE FROM sluice.objects WHERE key IN (SELECT key FROM sluice.objects EXCEPT SELECT jsonb_array_elements_text(changes -> 'Keys'));
+    DELETE FROM sluice.objects WHERE key = ANY (ARRAY(SELECT key FROM sluice.objects EXCEPT SELECT jsonb_array_elements_text(changes -> 'Keys')));
     UPDATE sluice.schema_version SET dropped = version;
   END IF;
-  INSERT INTO sluice.objects
-  SELECT key, 0, (SELECT version FROM sluice.schema_version), value FROM jsonb_each(nullif(changes -> 'Changed', 'null'))
+  IF changes -> 'Dropped' <> 'null' THEN
+    PERFORM pg_sluice.forget(ARRAY(SELECT jsonb_array_elements_text(changes -> 'Dropped')), now);
+  END IF;
+  INSERT INTO sluice.objects SELECT key, 0, now, value FROM jsonb_each(nullif(changes -> 'Changed', 'null'))
   ON CONFLICT (key) DO UPDATE SET version = excluded.version, description = excluded.description;
 END $$;
 
 -- This shard's OIDs for a JSON array of types, each with Schema and Name.
-CREATE FUNCTION sluice.type_oids(types jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.type_oids(types jsonb, token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   RETURN (SELECT jsonb_agg((SELECT t.oid::bigint FROM pg_type t JOIN pg_namespace s ON s.oid = typnamespace
@@ -363,15 +456,16 @@ BEGIN
     FROM jsonb_array_elements(types) WITH ORDINALITY AS a (type, n));
 END $$;
 
--- Stores types' OIDs, given as a JSON array that has for each type the array of its OIDs by shard.
-CREATE FUNCTION sluice.store_type_oids(since bigint, types jsonb, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
+-- Stores types' OIDs, given as a JSON array that has for each type the array of its OIDs by shard. Shard 0 returns the changes.
+CREATE FUNCTION sluice.store_type_oids(since bigint, types jsonb, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 DECLARE
+  now bigint;
   oids jsonb;
 BEGIN
   PERFORM sluice.authorize(token);
+  SELECT version INTO now FROM sluice.schema_version;
   FOR oids IN SELECT jsonb_array_elements(types) LOOP
-    UPDATE sluice.objects SET description = description || jsonb_build_object('OIDs', oids), version = (SELECT version FROM sluice.schema_version)
-    WHERE key = 't' || (oids ->> 0);
+    UPDATE sluice.objects SET description = description || jsonb_build_object('OIDs', oids), version = now WHERE key = 't' || (oids ->> 0);
   END LOOP;
-  RETURN sluice.changes(since);
+  RETURN CASE WHEN sluice.own_shard() = 0 THEN sluice.changes(since) END;
 END $$;

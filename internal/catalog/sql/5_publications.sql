@@ -60,7 +60,7 @@ BEGIN
 END $$;
 
 -- Whether a row passes a publication's filter, as a digit. Such a filter can use only PostgreSQL's own immutable functions.
--- It is read as watch_publications has printed it.
+-- It is read as watch_published has printed it.
 CREATE FUNCTION pg_sluice.passes(filter text, r anyelement) RETURNS integer LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET lc_monetary = 'C' SET extra_float_digits = 1 SET bytea_output = 'hex' AS $$
 DECLARE
@@ -151,7 +151,7 @@ $$;
 -- Gives each published table the triggers for its present layout. Only shard 0 captures the rows that all shards have.
 -- A trigger's id starts with its layout's: ten digits of a digest, and six of the version since which the table has had its OIDs.
 -- So a table that is dropped and made again has another. Eight digits each for those OIDs and for its claims follow.
-CREATE FUNCTION sluice.watch_publications() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
+CREATE FUNCTION pg_sluice.watch_published(only_these oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
   SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET lc_monetary = 'C' SET extra_float_digits = 1 AS $$
 DECLARE
@@ -160,18 +160,14 @@ DECLARE
   version CONSTANT text := (SELECT right('00000' || to_hex(s.version), 6) FROM sluice.schema_version s);
   locked oid[];
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_publication) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc)
-    AND NOT EXISTS (SELECT FROM sluice.publication_names WHERE gap IS NULL)
-  THEN
-    RETURN;
-  END IF;
   PERFORM pg_sluice.mute_publications(false);
   FOR t IN WITH tables AS MATERIALIZED (
       SELECT relation, jsonb_agg(p) AS publications, pg_sluice.feed_layout(relation, jsonb_agg(p), false) AS layout FROM sluice.published p
-      WHERE sluice.own_shard() = 0 OR relation IN (SELECT k.relation FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r') GROUP BY relation
+      WHERE relation = ANY (only_these) AND (sluice.own_shard() = 0
+        OR EXISTS (SELECT FROM sluice.shard_keys k JOIN pg_class c ON c.oid = k.relation AND relkind = 'r' WHERE k.relation = p.relation OFFSET 0)) GROUP BY relation
     ), present AS (
       SELECT tgrelid AS relation, encode(substr(tgargs, 1, length(tgargs) - 1), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
-      FROM pg_trigger WHERE tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
+      FROM pg_trigger WHERE tgrelid = ANY (only_these) AND tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
     ), wanted AS (
       SELECT relation, left(md5(layout::text), 10) || CASE WHEN substr(p.id, 17, 8) = digest THEN substr(p.id, 11, 6) ELSE version END || digest
           || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
@@ -195,13 +191,23 @@ BEGIN
   END LOOP;
   PERFORM pg_sluice.mute_publications(muted), pg_sluice.watch_names(locked);
 END $$;
-REVOKE EXECUTE ON FUNCTION sluice.watch_publications FROM PUBLIC;
+
+-- A layout also has what its table's ancestors, schema and types are called.
+CREATE FUNCTION pg_sluice.watch_publications(touched oid[], written regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  redefined CONSTANT boolean := written && '{pg_publication, pg_publication_rel, pg_publication_namespace}';
+BEGIN
+  IF redefined OR EXISTS (SELECT FROM pg_publication WHERE oid > 0) THEN
+    PERFORM pg_sluice.watch_published(CASE WHEN redefined OR 0 = ANY (touched) AND written && '{pg_namespace, pg_type, pg_enum, pg_collation}'
+      THEN pg_sluice.everything() ELSE pg_sluice.with_heirs(touched) END);
+  END IF;
+END $$;
 
 -- A block may write a table that it has just made or changed.
-CREATE FUNCTION pg_sluice.watch_block() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pg_sluice.watch_block() RETURNS event_trigger LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 BEGIN
-  IF EXISTS (SELECT FROM pg_publication) AND sluice.changing() = 'block' THEN
-    PERFORM sluice.watch_publications();
+  IF EXISTS (SELECT FROM pg_publication WHERE oid > 0) AND sluice.changing() = 'block' THEN
+    PERFORM pg_sluice.watch_publications(touched, written) FROM pg_sluice.survey('objects');
   END IF;
 END $$;
 

@@ -93,6 +93,8 @@ CREATE FUNCTION sluice.enter_series() RETURNS event_trigger LANGUAGE plpgsql :PR
 DECLARE
   s record;
 BEGIN
+  PERFORM sluice.refuse_code(format('the statement rewrites %s, which it does not name', pg_event_trigger_table_rewrite_oid()::regclass), 'Run it in a DO block.')
+    FROM sluice.progress WHERE pg_event_trigger_table_rewrite_oid() <> ALL (named);
   UPDATE sluice.progress SET in_series = true WHERE depth = 1 AND NOT in_series;
   FOR s IN SELECT * FROM sluice.present_series WHERE FOUND LOOP
     UPDATE pg_sequence SET seqcycle = s.cycles WHERE seqrelid = s.copy;

@@ -26,9 +26,6 @@ DECLARE
   owner record;
   copy pg_proc;
 BEGIN
-  IF NOT sluice.wrote('{pg_class, pg_authid}') THEN
-    RETURN;
-  END IF;
   FOR copy IN DELETE FROM pg_proc WHERE proname >= 'read_as_' AND proname < 'read_at' AND pronamespace = 'sluice'::regnamespace
     AND proname <> sluice.reader_name(pg_get_userbyid(proowner)) RETURNING *
   LOOP

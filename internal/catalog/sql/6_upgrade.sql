@@ -9,7 +9,7 @@ BEGIN
   UPDATE sluice.release SET described = installed;
   PERFORM sluice.restore_increment(objoid, label) FROM sluice.labels WHERE label LIKE 'interleaved %';
   DELETE FROM pg_seclabel WHERE provider = 'sluice' AND label LIKE 'interleaved %';
-  PERFORM sluice.admit_owners(), sluice.make_derived(true);
+  PERFORM pg_sluice.make_derived(pg_sluice.everything(), pg_sluice.catalogs(), true);
   RETURN sluice.last_values(interleaved, token);
 END $$;
 

@@ -3,9 +3,6 @@
 -- A recorded version that is not the library's has the next primary rebuild indexes before it serves, so no role may choose one.
 CREATE FUNCTION sluice.record_collations() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT sluice.wrote('{pg_collation}') THEN
-    RETURN;
-  END IF;
   UPDATE pg_collation SET collversion = pg_collation_actual_version(oid)
   WHERE oid >= 16384 AND sluice.is_own(tableoid, ctid, xmin) AND collversion IS DISTINCT FROM pg_collation_actual_version(oid);
 END $$;

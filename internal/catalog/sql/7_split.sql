@@ -76,9 +76,9 @@ BEGIN
   FOR guard IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger WHERE tgfoid = 'sluice.misplaced'::regproc LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', guard.tgname, guard.relation);
   END LOOP;
-  PERFORM sluice.guard_placement(), sluice.watch_publications();
+  PERFORM pg_sluice.guard_placement(touched, written), pg_sluice.watch_publications(touched, written) FROM pg_sluice.survey('all');
   IF parent = 0 THEN
-    PERFORM sluice.define_nextval(), sluice.settle_sequences(), sluice.guard_object_ids();
+    PERFORM sluice.define_nextval(), pg_sluice.settle_sequences(pg_sluice.everything(), pg_sluice.catalogs()), sluice.guard_object_ids();
   END IF;
 END $$;
 

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -82,58 +81,6 @@ func bareCommand(tree *pg.Node) string {
 
 func hasOption(options []*pg.Node, name string) bool {
 	return slices.ContainsFunc(options, func(n *pg.Node) bool { return n.GetDefElem().GetDefname() == name })
-}
-
-var renaming = regexp.MustCompile(`(?i)\brename\b|\bset\s+schema\b|\balter\s+domain\b`)
-
-// onlyTables reports whether a statement surely changes nothing but relations that it locks, and their row types.
-func onlyTables(statement *pg.Node) bool {
-	switch n := statement.Node.(type) {
-	case *pg.Node_CreateStmt, *pg.Node_CreateSeqStmt, *pg.Node_AlterSeqStmt, *pg.Node_TruncateStmt, *pg.Node_CommentStmt:
-		return true
-	case *pg.Node_IndexStmt:
-		return !n.IndexStmt.Concurrent
-	case *pg.Node_GrantStmt:
-		onColumns := tree.Any(statement, func(n *pg.Node) bool { return n.GetAccessPriv().GetCols() != nil })
-		return n.GrantStmt.Objtype == pg.ObjectType_OBJECT_TABLE && !onColumns
-	case *pg.Node_SecLabelStmt:
-		return n.SecLabelStmt.Object.GetObjectWithArgs() == nil
-	case *pg.Node_AlterTableStmt:
-		return !slices.ContainsFunc(n.AlterTableStmt.Cmds, func(cmd *pg.Node) bool { return cmd.GetAlterTableCmd().Behavior == pg.DropBehavior_DROP_CASCADE })
-	case *pg.Node_SelectStmt:
-		return !tree.Any(statement, func(n *pg.Node) bool {
-			return n.GetFuncCall() != nil && !slices.Contains([]string{"create_distributed_table", "create_reference_table"}, tree.Builtin(n))
-		})
-	}
-	return false
-}
-
-// scope says which descriptions a statement may change, as sluice.describe wants it.
-func scope(statement *pg.Node) string {
-	if onlyTables(statement) {
-		return "tables"
-	}
-	switch n := statement.Node.(type) {
-	case *pg.Node_RenameStmt:
-		switch n.RenameStmt.RenameType {
-		case pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT:
-			return ""
-		case pg.ObjectType_OBJECT_COLUMN:
-			return "column"
-		}
-	case *pg.Node_AlterEnumStmt:
-		if n.AlterEnumStmt.OldVal == "" {
-			return ""
-		}
-	case *pg.Node_DoStmt:
-		if !renaming.MatchString(tree.BlockSource(n.DoStmt)) {
-			return ""
-		}
-	case *pg.Node_AlterObjectSchemaStmt, *pg.Node_AlterDomainStmt:
-	default:
-		return ""
-	}
-	return "any"
 }
 
 // selectOf returns the SELECT of one expression as SQL.

@@ -99,7 +99,10 @@ func (c *change) recordOutcome() error {
 }
 
 // raiseVersion lets gateways learn of a change that was made outside any transaction.
-func (c *change) raiseVersion() error { return c.apply(single, nil, nil) }
+func (c *change) raiseVersion() error {
+	c.scope = allObjects
+	return c.apply(single, nil, nil)
+}
 
 // publish concludes a statement that has only rebuilt or tidied. That changes no data, so a failure here is like one between two shards.
 func (c *change) publish() error {

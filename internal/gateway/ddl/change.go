@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -50,7 +49,7 @@ type change struct {
 	// makesShell says that the statement creates its table or materialized view without rows.
 	makesShell bool
 	// scope, if set, is what the statement may change, where its tree does not tell.
-	scope         string
+	scope         scope
 	messages, tag []byte
 	// lastWords are the notices of the client's statement on the shard where it failed.
 	lastWords []byte
@@ -177,31 +176,13 @@ func (c *change) everywhere(k kind) error {
 
 // apply changes the schema by running some statements on shard 0 and some on the other shards.
 func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
-	begin := privileged("begin_change", string(k), c.tableDefinition())
-	end := append(slices.Clone(c.ownBodies), privileged("reconcile"), privileged("end_change"), privileged("revived_copies"))
-	ownAt := 1 + c.answered
-	noted := k == block || c.mayFill()
-	if noted {
-		onFirst, ownAt = c.noting(onFirst, ""), ownAt+1
-	}
-	var own, revived reply
-	err := c.runFirst(slices.Concat([]shardwire.Statement{begin}, onFirst, end, []shardwire.Statement{c.describe()}), func(replies [][]reply) (err error) {
-		own, revived = replies[ownAt][0], replies[len(replies)-2][0]
-		if noted {
-			if c.notes, err = readNotes(replies[len(onFirst)][0]); err != nil {
-				return err
-			}
-		}
-		return c.learn(replies[len(replies)-1][0])
-	})
+	begin, noted := privileged("begin_change", string(k), c.definedTables()), k == block || c.mayFill()
+	revived, saved, err := c.applyOnFirst(begin, onFirst, noted)
 	if err != nil {
 		return err
 	}
 	if c.after.Shards != len(c.all()) { // a shard that missed a change would never serve again
 		return sqlerr.New(sqlerr.CodeRestart, "restart transaction: a shard has been split")
-	}
-	if len(onFirst) > 0 {
-		c.messages, c.tag = append(c.messages, own.messages...), own.tag
 	}
 	if err := c.check(); err != nil {
 		return err
@@ -209,38 +190,30 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if c.stage == rehearsing {
 		return errRehearsed
 	}
+	// PostgreSQL lets a block use a new enum's values only outside savepoints.
+	if saved == onAll && k == block {
+		if saved, err = onFirstOnly, c.do(c.others(), release); err != nil {
+			return err
+		}
+	}
 	var rest []shardwire.Statement
 	switch {
 	case k == block:
-		if err := c.followBlock(begin, onOthers); err != nil {
-			return err
-		}
+		err = c.followBlock(begin, onOthers)
 	case c.notes.Series != "":
-		if _, err := c.follow(begin, onOthers); err != nil {
-			return err
-		}
+		_, err = c.follow(begin, onOthers)
 	case noted:
 		rest = append([]shardwire.Statement{begin}, c.noting(onOthers, "")...)
 	default:
 		rest = append([]shardwire.Statement{begin}, onOthers...)
 	}
-	types, revivedAt := c.newTypes(), len(rest)+len(end)-1
-	if rest = slices.Concat(rest, end, c.copies()); types != nil {
-		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
-	}
-	replies, err := c.send(c.others(), rest...)
 	if err != nil {
 		return err
 	}
-	if types != nil {
-		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
-			return err
-		}
-	}
-	if err := c.retireRevived(append([]reply{revived}, replies[revivedAt]...)); err != nil {
+	if err := c.finishOnOthers(rest, revived, saved); err != nil {
 		return err
 	}
-	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups, c.declareExtent,
+	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups,
 		c.replaceRows, c.repair, c.keepDerived, c.keepGlobalKeys, c.dropSwapped, c.forgetHalves} {
 		if err := step(); err != nil {
 			return err
@@ -249,10 +222,76 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	return c.do(c.others(), c.copies()...)
 }
 
-// tableDefinition returns the statement's text if it may change or copy identity columns.
-func (c *change) tableDefinition() string {
+// finishing returns what follows the client's statement on each shard. The last one gives the values of a finish.
+func (c *change) finishing() []shardwire.Statement {
+	return append(slices.Clone(c.ownBodies), privileged("finish_change", string(c.scopeOfStatement()), c.since()))
+}
+
+// finish is the result of sluice.finish_change.
+type finish struct{ revived, locks, changes string }
+
+func readFinish(r reply) finish {
+	values := append(r.row(), "", "", "")
+	return finish{values[0], values[1], values[2]}
+}
+
+// applyOnFirst runs shard 0's part, and learns the schema that results. Its results are those of its finish and of runFirst.
+func (c *change) applyOnFirst(begin shardwire.Statement, statements []shardwire.Statement, noted bool) (revived string, saved savepoints, err error) {
+	ownAt, answers := 1+c.answered, len(statements) > 0 || noted
+	if noted {
+		statements, ownAt = c.noting(statements, ""), ownAt+1
+	}
+	var own reply
+	saved, err = c.runFirst(slices.Concat([]shardwire.Statement{begin}, statements, c.finishing()), func(replies [][]reply) (locks string, err error) {
+		done := readFinish(replies[len(replies)-1][0])
+		own, revived = replies[ownAt][0], done.revived
+		if noted {
+			if c.notes, err = readNotes(replies[len(statements)][0]); err != nil {
+				return "", err
+			}
+		}
+		return done.locks, c.learnStatement(done.changes)
+	})
+	if err == nil && answers {
+		c.messages, c.tag = append(c.messages, own.messages...), own.tag
+	}
+	return revived, saved, err
+}
+
+// finishOnOthers runs what is left of the other shards' part. All that shard 0 still needs goes in the same round trip.
+func (c *change) finishOnOthers(rest []shardwire.Statement, revivedOnFirst string, saved savepoints) error {
+	var onFirst []shardwire.Statement
+	if saved >= onFirstOnly {
+		onFirst = append(onFirst, release)
+	}
+	if saved == onAll {
+		rest = slices.Insert(rest, 0, release)
+	}
+	rest = append(rest, c.finishing()...)
+	finishAt, types, declaration := len(rest)-1, c.newTypes(), c.declaration()
+	if rest = slices.Concat(rest, c.copies(), declaration); types != nil {
+		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
+	}
+	replies, err := c.sendBeside(append(onFirst, declaration...), c.others(), rest...)
+	if err != nil {
+		return err
+	}
+	if types != nil {
+		if err := c.learnTypes(types, replies[len(replies)-1]); err != nil {
+			return err
+		}
+	}
+	revived := []string{revivedOnFirst}
+	for _, r := range replies[finishAt] {
+		revived = append(revived, readFinish(r).revived)
+	}
+	return c.retireRevived(revived)
+}
+
+// definedTables returns the names of the statement's tables if it may change or copy identity columns.
+func (c *change) definedTables() string {
 	if c.Tree.GetAlterTableStmt() != nil || c.Tree.GetCreateStmt() != nil || c.Tree.GetCreateSchemaStmt() != nil {
-		return c.SQL
+		return c.tableNames()
 	}
 	return ""
 }
@@ -263,19 +302,6 @@ func (c *change) copies() (statements []shardwire.Statement) {
 		statements, c.uncopied = append(statements, privileged("copy_changes", c.uncopied)), ""
 	}
 	return statements
-}
-
-func (c *change) describe() shardwire.Statement {
-	return privileged("describe_changes", c.since(), cmp.Or(c.scope, scope(c.Tree)))
-}
-
-// learn reads the changes that shard 0 described.
-func (c *change) learn(changes reply) error {
-	after, err := c.before.Apply([]byte(changes.value()), true)
-	if err == nil {
-		c.after, c.uncopied = after, changes.value()
-	}
-	return err
 }
 
 // newTypes returns the types whose OIDs on other shards are not known yet.
@@ -310,11 +336,12 @@ func (c *change) learnTypes(types []*catalog.Type, others []reply) error {
 			byType[i] = append(byType[i], oid)
 		}
 	}
-	r, err := c.ask(privileged("store_type_oids", c.since(), asJSON(byType)))
-	if err != nil {
-		return err
+	replies, err := c.send(c.all(), privileged("store_type_oids", c.since(), asJSON(byType)))
+	if err == nil {
+		err = c.learn(replies[0][0].value())
 	}
-	return c.learn(r)
+	c.uncopied = "" // each shard has stored them
+	return err
 }
 
 func asJSON[T []catalog.Name | [][]uint32 | []tableLock | []string | []remaking | map[string]*string](value T) string {

@@ -30,9 +30,7 @@ func (c *change) runCode(source string) error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	if u = c.before.Analyze(source); u.CallsDDL || u.Dynamic {
-		c.scope = "any"
-	}
+	u = c.before.Analyze(source)
 	c.queries, c.calls, c.resets = c.before.MayQuery(source), u.Code || u.Dynamic, u.Resets
 	for _, set := range u.Sets {
 		c.settings = append(c.settings, set.Name)

@@ -30,19 +30,23 @@ func asStatements(remakings []remaking) (statements []shardwire.Statement) {
 // keepDerived makes what c.after wants, until shard 0's description shows that nothing is left to make.
 func (c *change) keepDerived() error {
 	for round := range derivingRounds {
-		code := append(newBodies(c.after), newCues(c.after)...)
+		cues, cued := newCues(c.after)
+		code := append(newBodies(c.after), cues...)
 		watches, err := newWatches(c.after)
 		statements := append(asStatements(code), watches...)
 		if statements == nil || err != nil {
 			return err
 		}
 		if code != nil || round > 0 {
-			c.narrow, c.scope, c.remade = false, "any", append(c.remade, code...)
+			c.narrow, c.remade = false, append(c.remade, code...)
+		}
+		if round > 0 {
+			c.scope = anew
 		}
 		if err := c.do(c.all(), statements...); err != nil {
 			return err
 		}
-		if err := c.describeAgain(); err != nil {
+		if err := c.describeAgain(cued...); err != nil {
 			return err
 		}
 	}
@@ -51,7 +55,7 @@ func (c *change) keepDerived() error {
 
 // deriveAll is keepDerived for a change that has no statement, and trusts no earlier description.
 func (c *change) deriveAll() error {
-	c.Tree, c.scope, c.shards = new(pg.Node), "any", c.before.Shards
+	c.Tree, c.scope, c.shards = new(pg.Node), anew, c.before.Shards
 	c.before = catalog.New(0, c.shards, catalog.Contents{Prover: confine.Prover{}})
 	if err := c.describeAgain(); err != nil {
 		return err
@@ -70,11 +74,13 @@ func newBodies(cat *catalog.Catalog) (remakings []remaking) {
 }
 
 // newCues returns what gives the hidden triggers for cues to the tables whose own may call, and takes them from the others.
-func newCues(cat *catalog.Catalog) (remakings []remaking) {
+// It also returns those tables' keys.
+func newCues(cat *catalog.Catalog) (remakings []remaking, keys []string) {
 	for _, r := range cat.Relations() {
 		if wanted := cat.WantedCues(r); wanted != r.Cues {
 			remakings = append(remakings, remaking{"set_cues", r.QualifiedName(), strconv.Itoa(int(wanted.Before)), strconv.Itoa(int(wanted.After)), strconv.Itoa(int(wanted.Turn))})
+			keys = append(keys, r.ObjectKey())
 		}
 	}
-	return remakings
+	return remakings, keys
 }

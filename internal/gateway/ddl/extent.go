@@ -90,14 +90,14 @@ func (c *change) mayKeepToTables() bool {
 	})
 }
 
-// declareExtent follows a narrow statement, and tells the shards what it has locked and changed.
-func (c *change) declareExtent() error {
+// declaration returns what follows a narrow statement, to tell the shards what it has locked and changed.
+func (c *change) declaration() []shardwire.Statement {
 	if !c.narrow {
 		return nil
 	}
 	declaration := sql("SELECT")
 	declaration.Access, c.narrow = c.extent()
-	return c.do(c.all(), declaration)
+	return []shardwire.Statement{declaration}
 }
 
 // extent returns the statement's Access, or one that proves nothing and false.

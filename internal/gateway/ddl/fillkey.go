@@ -71,7 +71,7 @@ func (c *change) markFilling(table uint32, scaffold, name string) error {
 	if err := c.do(first, privileged("mark_filling", fmt.Sprint(table), scaffold, name)); err != nil {
 		return err
 	}
-	return c.raiseVersion()
+	return c.apply(single, nil, nil)
 }
 
 // fillShard goes through the pages that the table has now. Rows that are written later get their entries from the writer.

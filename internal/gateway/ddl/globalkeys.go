@@ -19,13 +19,6 @@ import (
 // keepGlobalKeys follows a statement on all shards. It drops the entries of the global
 // keys that have gone, and makes those of the keys that are new or whose rows have changed unseen.
 func (c *change) keepGlobalKeys() error {
-	if slices.ContainsFunc(slices.Collect(maps.Values(c.after.TableKeys())), c.relabels) {
-		// A block can rename without saying so, and a predicate would still be described with the old label.
-		c.scope = "any"
-		if err := c.describeAgain(); err != nil {
-			return err
-		}
-	}
 	kept, err := c.passEntriesOn()
 	if err != nil {
 		return err
@@ -72,14 +65,6 @@ func (c *change) keepGlobalKeys() error {
 		}
 	}
 	return c.describeAgain()
-}
-
-func (c *change) describeAgain() error {
-	changes, err := c.ask(c.describe())
-	if err != nil {
-		return err
-	}
-	return c.learn(changes)
 }
 
 // rewrote reports whether the statement has made all of a table's rows anew, which fires no trigger.

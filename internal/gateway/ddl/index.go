@@ -156,7 +156,7 @@ func (c *change) publishIndex(scaffold catalog.Name, name, filled string) error 
 	case !alike(definitions[0]):
 		return errUnlike
 	}
-	return c.raiseVersion()
+	return c.apply(single, nil, nil)
 }
 
 func comparesKey(table *catalog.Relation, s *pg.IndexStmt) bool {

@@ -23,7 +23,7 @@ func (c *change) label(s *pg.SecLabelStmt) error {
 	k := single
 	call, err := labelCall(s)
 	if restore, ok := databaseLabel(s); ok {
-		k, call, c.scope = database, restore, "any"
+		k, call = database, restore
 	} else if err != nil {
 		return err
 	}

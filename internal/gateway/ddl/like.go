@@ -67,11 +67,7 @@ func (c *change) alignIndexes(table *catalog.Relation) error {
 			return err
 		}
 	}
-	changes, err := c.ask(c.describe())
-	if err != nil {
-		return err
-	}
-	return c.learn(changes)
+	return c.describeAgain()
 }
 
 // commonNames maps each shard's indexes to shard 0's names for them, and to nil those that some shard lacks.

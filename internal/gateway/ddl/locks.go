@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -36,24 +37,41 @@ func (c *change) mayLockElsewhere() bool {
 	return !enum && c.stage != rehearsing && c.before.Shards > 1 && slices.ContainsFunc(c.before.Relations(), (*catalog.Relation).Spread)
 }
 
+// savepoints says which shards have one that is still to be released. That can wait for their next round trip.
+type savepoints byte
+
+const (
+	onNone savepoints = iota
+	onFirstOnly
+	onAll
+)
+
 // runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.
-// It may take two runs, and study gets the replies of each.
-func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply) error) error {
-	held, opening := privileged("strong_locks"), savepoint
-	if !c.mayLockElsewhere() {
-		opening = sql("SELECT")
+// It may take two runs. Study gets the replies of each, and returns the transaction's strong locks.
+func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply) (string, error)) (savepoints, error) {
+	var opening []shardwire.Statement
+	saves, hadLocks := c.mayLockElsewhere(), c.locked || !c.Alone
+	if hadLocks {
+		opening = append(opening, privileged("strong_locks"))
 	}
-	replies, err := c.lockThen(slices.Concat([]shardwire.Statement{opening, held}, statements, []shardwire.Statement{held})...)
+	if saves {
+		opening = append(opening, savepoint)
+	}
+	replies, err := c.lockThen(slices.Concat(opening, statements)...)
 	if err != nil {
-		return err
+		return onNone, err
 	}
-	last := len(replies) - 1
-	locks, err := c.newLocks(replies[1][0], replies[last][0])
-	if err == nil {
-		err = study(replies[2:last])
+	had := "[]"
+	if hadLocks {
+		had = replies[0][0].value()
 	}
-	if err != nil || opening.SQL != savepoint.SQL {
-		return err
+	has, err := study(replies[len(opening):])
+	if err != nil {
+		return onNone, err
+	}
+	locks, err := c.newLocks(had, has)
+	if err != nil || !saves {
+		return onNone, err
 	}
 	// Each shard computes at its own moment, so what they read must not change from before shard 0 begins.
 	sources := c.fillSources()
@@ -61,7 +79,7 @@ func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply
 		locks, c.took = append(locks, tableLock{Name: r.QualifiedName(), Mode: "ShareLock"}), append(c.took, Lock{OID: r.OID, Mode: "ShareLock"})
 	}
 	if locks == nil {
-		return c.do(first, release)
+		return onFirstOnly, nil
 	}
 	busy := 0
 	if sources == nil {
@@ -69,28 +87,22 @@ func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply
 	} else {
 		err = c.do(c.others(), savepoint)
 	}
-	if err != nil {
-		return err
-	}
-	if busy < 0 {
-		return c.do(c.all(), release)
+	if err != nil || busy < 0 {
+		return onAll, err
 	}
 	if err := c.awaitLocks(busy, asJSON(locks)); err != nil {
-		return err
+		return onNone, err
 	}
-	if replies, err = c.send(first, statements...); err != nil {
-		return err
+	if replies, err = c.send(first, statements...); err == nil {
+		_, err = study(replies)
 	}
-	return study(replies)
+	return onNone, err
 }
 
 // newLocks notes the locks that a statement added. It returns, for sluice.take_locks, those on tables that have rows on other shards.
-func (c *change) newLocks(before, after reply) ([]tableLock, error) {
+func (c *change) newLocks(before, after string) ([]tableLock, error) {
 	var had, has []Lock
-	if err := json.Unmarshal([]byte(before.value()), &had); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal([]byte(after.value()), &has); err != nil {
+	if err := errors.Join(json.Unmarshal([]byte(before), &had), json.Unmarshal([]byte(after), &has)); err != nil {
 		return nil, err
 	}
 	c.holds = has

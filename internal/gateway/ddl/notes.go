@@ -8,7 +8,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // notes say what a statement did on one shard. They are the result of sluice.end_notes.
@@ -89,9 +91,31 @@ func (c *change) mayFill() bool {
 	return c.commands(pg.AlterTableType_AT_AddColumn) != nil || c.commands(pg.AlterTableType_AT_AlterColumnType) != nil
 }
 
+// keepsToNamedTables reports whether the statement is an ALTER TABLE that can use no other rows than those of its tables and their heirs,
+// but for a foreign key's check, and that draws from no sequence but a new column's own.
+func (c *change) keepsToNamedTables() bool {
+	alter := c.Tree.GetAlterTableStmt()
+	if alter.GetObjtype() != pg.ObjectType_OBJECT_TABLE || typesHideCalls(c.before) || slices.ContainsFunc(c.before.Named(alter.Relation.Relname), c.computes) {
+		return false
+	}
+	return !tree.Any(c.Tree, func(n *pg.Node) bool {
+		return c.mayLeaveTraces(n) || c.callsAny(n, func(f *catalog.Function) bool { return f.Draws })
+	})
+}
+
+// computes reports whether r, or an heir of it, has a user's function in a constraint, index or generated column.
+func (c *change) computes(r *catalog.Relation) bool {
+	return len(r.Computes) > 0 || slices.ContainsFunc(r.Heirs(), func(oid uint32) bool { return c.computes(c.before.RelationByOID(oid)) })
+}
+
 // noting returns the statements, and last one that gives their notes. Series is that of the shard before, if any.
 func (c *change) noting(statements []shardwire.Statement, series string) []shardwire.Statement {
-	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries), strconv.FormatBool(c.calls), cmp.Or(series, "[]"))
+	names := "null"
+	if c.keepsToNamedTables() {
+		names = c.tableNames()
+	}
+	begin := privileged("begin_notes", asJSON(append([]string{}, c.settings...)), strconv.FormatBool(c.queries), strconv.FormatBool(c.calls),
+		cmp.Or(series, "[]"), names, c.since())
 	return slices.Concat([]shardwire.Statement{begin}, statements, []shardwire.Statement{privileged("end_notes")})
 }
 

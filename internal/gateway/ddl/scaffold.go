@@ -1,7 +1,9 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -149,16 +151,16 @@ func (c *change) checkCopiedIndexes() (err error) {
 	return err
 }
 
-// retireRevived takes each shard's answer to sluice.revived_copies. Those indexes that all shards have are users' own.
-func (c *change) retireRevived(found []reply) error {
+// retireRevived takes each shard's list of the indexes that may be copies of REINDEX's. Those that all shards have are users' own.
+func (c *change) retireRevived(found []string) error {
 	shardsWith := map[string][]int{}
-	for shard, r := range found {
-		names, err := pgwire.Rows(r.messages)
-		if err != nil {
+	for shard, list := range found {
+		var names []string
+		if err := json.Unmarshal([]byte(cmp.Or(list, "[]")), &names); err != nil {
 			return err
 		}
 		for _, name := range names {
-			shardsWith[string(name[0])] = append(shardsWith[string(name[0])], shard)
+			shardsWith[name] = append(shardsWith[name], shard)
 		}
 	}
 	maps.DeleteFunc(shardsWith, func(_ string, shards []int) bool { return len(shards) == len(found) })
@@ -172,11 +174,7 @@ func (c *change) retireRevived(found []reply) error {
 			return err
 		}
 	}
-	changes, err := c.ask(c.describe())
-	if err != nil {
-		return err
-	}
-	return c.learn(changes)
+	return c.describeAgain()
 }
 
 // clearAfter drops the scaffolds of a statement that has failed. Whatever kept it waiting may keep this waiting too.

@@ -122,20 +122,30 @@ func (c *change) start(parts []txn.Statement) (*txn.Run, error) {
 // send runs the statements in order on each of the shards, all shards at once.
 // It returns the replies by statement and then by position in shards.
 func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]reply, error) {
+	return c.sendBeside(nil, shards, statements...)
+}
+
+// sendBeside is send for shards other than 0, which meanwhile runs some statements whose replies do not matter.
+func (c *change) sendBeside(onFirst []shardwire.Statement, shards []int, statements ...shardwire.Statement) ([][]reply, error) {
 	replies := make([][]reply, len(statements))
-	if len(shards) == 0 || len(statements) == 0 {
-		return replies, nil
-	}
 	var parts []txn.Statement
 	for _, s := range statements {
 		for i, shard := range shards {
 			parts = append(parts, c.part(s, shard, i > 0))
 		}
 	}
+	wanted := len(parts)
+	for _, s := range onFirst {
+		parts = append(parts, c.part(s, 0, false))
+	}
+	if parts == nil {
+		return replies, nil
+	}
 	// At READ COMMITTED each statement on several shards would otherwise take a round trip, for a snapshot that these do not need.
 	if c.locked && !slices.ContainsFunc(parts, func(part txn.Statement) bool { return !part.Blind() }) {
+		several := slices.ContainsFunc(parts, func(part txn.Statement) bool { return part.Shard != parts[0].Shard })
 		for i := range parts {
-			parts[i].Joined = i > 0 && len(shards) > 1
+			parts[i].Joined = i > 0 && several
 		}
 	}
 	run, err := c.start(parts)
@@ -151,7 +161,9 @@ func (c *change) send(shards []int, statements ...shardwire.Statement) ([][]repl
 			}
 			return nil, tidy(err, part.SQL == c.SQL)
 		}
-		replies[i/len(shards)] = append(replies[i/len(shards)], r)
+		if i < wanted {
+			replies[i/len(shards)] = append(replies[i/len(shards)], r)
+		}
 	}
 	return replies, run.Close()
 }

@@ -29,20 +29,29 @@ func (c *change) runsNoUsersCode() bool {
 
 // hidesCalls reports whether DDL may call a function that it does not name: that of a check, index, policy, operator, cast or domain.
 func hidesCalls(cat *catalog.Catalog) bool {
+	return typesHideCalls(cat) || slices.ContainsFunc(cat.Relations(), func(r *catalog.Relation) bool {
+		return len(r.Computes) > 0 || len(r.Calls) > 0 && r.Kind != catalog.View
+	})
+}
+
+// typesHideCalls is hidesCalls for operators, casts and domains.
+func typesHideCalls(cat *catalog.Catalog) bool {
 	return slices.ContainsFunc(cat.UserFunctions(), func(f *catalog.Function) bool { return f.Implicit }) ||
-		slices.ContainsFunc(cat.Types(), func(t *catalog.Type) bool { return t.Default != "" }) ||
-		slices.ContainsFunc(cat.Relations(), func(r *catalog.Relation) bool {
-			return len(r.Computes) > 0 || len(r.Calls) > 0 && r.Kind != catalog.View
-		})
+		slices.ContainsFunc(cat.Types(), func(t *catalog.Type) bool { return t.Default != "" })
 }
 
 func (c *change) mayLeaveTraces(n *pg.Node) bool {
-	if call := n.GetFuncCall(); call != nil {
-		schema, name := tree.Name(call.Funcname)
-		return slices.ContainsFunc(c.before.Functions(c.Path, schema, name), func(f *catalog.Function) bool {
-			return !f.Builtin() || f.Traces || f.Holds || f.Unbounded
-		})
-	}
 	// A field may be a call of a function with one argument.
-	return n.GetAIndirection() != nil || len(n.GetColumnRef().GetFields()) > 1
+	return n.GetAIndirection() != nil || len(n.GetColumnRef().GetFields()) > 1 ||
+		c.callsAny(n, func(f *catalog.Function) bool { return !f.Builtin() || f.Traces || f.Holds || f.Unbounded })
+}
+
+// callsAny reports whether a node is a call that may be of a function which passes a test.
+func (c *change) callsAny(n *pg.Node, test func(*catalog.Function) bool) bool {
+	call := n.GetFuncCall()
+	if call == nil {
+		return false
+	}
+	schema, name := tree.Name(call.Funcname)
+	return slices.ContainsFunc(c.before.Functions(c.Path, schema, name), test)
 }

@@ -5,7 +5,7 @@ ALTER ROLE sluice SET search_path = public;
 GRANT ALL ON DATABASE sluice TO sluice WITH GRANT OPTION;
 ALTER SCHEMA public OWNER TO sluice;
 SELECT sluice.collect_role_rights();
-SELECT sluice.describe('any');
+SELECT pg_sluice.describe('anew', pg_sluice.everything(), pg_sluice.catalogs(), '{}');
 -- So far each shard has described itself. The first change replaces all of that with shard 0's descriptions.
 UPDATE sluice.objects SET version = 2;
 UPDATE sluice.schema_version SET dropped = 2;
