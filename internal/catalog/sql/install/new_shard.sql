@@ -4,7 +4,7 @@ CREATE ROLE sluice LOGIN CREATEROLE PASSWORD :PASSWORD;
 ALTER ROLE sluice SET search_path = public;
 GRANT ALL ON DATABASE sluice TO sluice WITH GRANT OPTION;
 ALTER SCHEMA public OWNER TO sluice;
-SELECT sluice.collect_role_rights();
+SELECT sluice.collect_role_rights(), sluice.make_steppers();
 SELECT pg_sluice.describe('anew', pg_sluice.everything(), pg_sluice.catalogs(), '{}');
 -- So far each shard has described itself. The first change replaces all of that with shard 0's descriptions.
 UPDATE sluice.objects SET version = 2;
