@@ -41,7 +41,7 @@ func TestNoRoleReachesTheEntries(t *testing.T) {
 		"sluice." + entries + "_find('{}', '')", "sluice.change_ranges('', true, '[]', '')",
 		"sluice.watch_reference('members', '', '', '[]', '')", "sluice.run_for_key('members', '', '[]', '')", "sluice.make_runners()",
 		"sluice.empty_keys('{}', '')", "sluice.evicted_tables('')", "sluice.take_evicted('public.members', '', '', 0, '')", "sluice.store_evicted('[]', '')",
-		"sluice.offer_rows(1, ARRAY[1], '')", "pg_sluice.imaged_row('', 1)", "sluice.watch_shard_keys()",
+		"sluice.offer_rows(1, ARRAY[1], '')", "pg_sluice.imaged_row('', 1)", "pg_sluice.watch_shard_keys(NULL)",
 		"sluice.forget_key('', '')", "sluice.watch_key('members', '', '', '[]', '', '')", "sluice.note_rows('members', '', 1, '', '')", "sluice.allow_for_strays()",
 	} {
 		s.superuser(0).Fails("42501", "SET SESSION AUTHORIZATION sluice; SELECT "+call)
