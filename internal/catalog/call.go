@@ -15,7 +15,14 @@ func Privileged(function string, args ...string) shardwire.Statement {
 		params[i] = fmt.Sprintf("$%d", i+1)
 	}
 	return shardwire.Statement{
-		SQL:  fmt.Sprintf("SELECT * FROM sluice.%s(%s)", function, strings.Join(params, ", ")),
+		SQL:  fmt.Sprintf(privilegedCall+"%s(%s)", function, strings.Join(params, ", ")),
 		Bind: pgwire.TextBind(args...), ParamTypes: make([]uint32, len(args)), Options: shardwire.Privileged,
 	}
+}
+
+const privilegedCall = "SELECT * FROM sluice."
+
+// IsPrivileged reports whether Privileged has made a statement.
+func IsPrivileged(s shardwire.Statement) bool {
+	return s.Options&shardwire.Privileged != 0 && strings.HasPrefix(s.SQL, privilegedCall)
 }

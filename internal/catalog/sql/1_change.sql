@@ -74,7 +74,6 @@ END $$;
 CREATE FUNCTION pg_sluice.reconcile(touched oid[], written regclass[]) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   kind CONSTANT text := sluice.changing();
-  counts CONSTANT bigint[] := pg_sluice.write_counts();
   revived jsonb;
 BEGIN
   IF kind = 'rehearsal' THEN -- it is only described, and then rolled back
@@ -109,8 +108,9 @@ BEGIN
   revived := pg_sluice.settle_scaffolds(touched);
   IF written && '{pg_inherits, pg_seclabel}' THEN
     PERFORM pg_sluice.inherit_placement(touched);
+    written := written || 'pg_seclabel'::regclass;
   END IF;
-  PERFORM pg_sluice.guard_additive(touched), pg_sluice.make_derived(touched, written || pg_sluice.grown(counts, pg_sluice.write_counts()), false);
+  PERFORM pg_sluice.guard_additive(touched), pg_sluice.make_derived(touched, written, false);
   RETURN revived;
 END $$;
 

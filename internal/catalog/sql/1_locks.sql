@@ -52,7 +52,9 @@ DECLARE
   actor oid := (SELECT oid FROM pg_authid WHERE rolname = sluice.actor());
 BEGIN
   PERFORM sluice.authorize(token);
-  IF has_database_privilege(actor, current_database(), 'CREATE') OR EXISTS (SELECT FROM sluice.user_schemas WHERE has_schema_privilege(actor, oid, 'CREATE')) THEN
+  IF sluice.backend_database_privilege(actor, current_database(), 'CREATE') THEN
+    RETURN true;
+  ELSIF EXISTS (SELECT FROM sluice.user_schemas WHERE has_schema_privilege(actor, oid, 'CREATE')) THEN
     RETURN true;
   END IF;
   RETURN EXISTS (SELECT FROM sluice.role_admins WHERE role = actor)

@@ -90,7 +90,7 @@ CREATE FUNCTION sluice.bar_repeat(tag text) RETURNS void LANGUAGE sql SECURITY D
 END;
 
 -- Changes whenever a column gets another default.
-CREATE FUNCTION sluice.mark_of_default(target oid, number integer) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION sluice.mark_of_default(target oid, number integer) RETURNS text LANGUAGE plpgsql STABLE :BY_INDEX AS $$
 BEGIN
   RETURN (SELECT concat_ws(' ', atttypid, attidentity, (SELECT oid FROM pg_attrdef WHERE (adrelid, adnum) = (target, attnum)), md5(typdefaultbin::text),
     (SELECT min(sequence) FROM sluice.column_sequences s WHERE (relation, s.attnum) = (target, a.attnum)))
@@ -98,22 +98,24 @@ BEGIN
 END $$;
 
 -- The tables that the present ALTER TABLE has given columns or rewritten, with the field names of the gateway's Go types.
-CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE plpgsql SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET extra_float_digits = 3 AS $$
+CREATE FUNCTION sluice.filled_tables() RETURNS jsonb LANGUAGE plpgsql SET datestyle = 'ISO' SET intervalstyle = 'postgres' SET extra_float_digits = 3 :BY_INDEX AS $$
 BEGIN
   RETURN (WITH filled AS MATERIALIZED (
     SELECT oid, (was -> 0)::integer AS had, (was ->> 1)::oid <> relfilenode AS rewritten
     FROM sluice.progress, jsonb_each(tables) AS before (id, was), LATERAL (SELECT * FROM pg_class WHERE oid = id::oid OFFSET 0) c
     WHERE ((was -> 0)::integer, (was ->> 1)::oid) <> (relnatts, relfilenode)
   ), added AS MATERIALIZED (
-    SELECT attrelid, attnum, attname, atttypid, atttypmod, atthasmissing FROM filled JOIN pg_attribute ON attrelid = filled.oid AND attnum > had AND NOT attisdropped
+    SELECT attrelid, attnum, attname, atttypid, atttypmod, atthasmissing FROM filled,
+      LATERAL (SELECT * FROM pg_attribute WHERE attrelid = filled.oid AND attnum > had AND NOT attisdropped OFFSET 0) a
   )
   SELECT jsonb_agg(jsonb_build_object('OID', oid::bigint, 'Rewritten', rewritten,
     'Names', (SELECT jsonb_agg(attname ORDER BY attnum) FROM pg_attribute WHERE attrelid = filled.oid AND attnum > 0),
     'Added', (SELECT jsonb_agg(jsonb_build_object('Number', attnum, 'TypeName', format_type(atttypid, atttypmod), 'Once', atthasmissing,
         'Mark', sluice.mark_of_default(attrelid, attnum), 'TypeDefault', (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid),
         -- A child's column has its parent's sequence.
-        'Sequence', (SELECT min(objid)::bigint FROM added own JOIN pg_depend ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, own.attrelid, own.attnum::integer)
-          JOIN pg_sequence ON seqrelid = objid AND classid = 'pg_class'::regclass WHERE own.attname = a.attname)) ORDER BY attnum)
+        'Sequence', (SELECT min(objid)::bigint FROM added own, LATERAL (SELECT objid FROM pg_depend
+          WHERE (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, own.attrelid, own.attnum::integer, 'pg_class'::regclass) OFFSET 0) d
+          WHERE own.attname = a.attname AND (SELECT true FROM pg_sequence WHERE seqrelid = objid))) ORDER BY attnum)
       FROM added a WHERE attrelid = filled.oid)))
   FROM filled);
 END $$;

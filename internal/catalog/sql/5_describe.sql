@@ -3,12 +3,21 @@
 -- A key is a letter (r relation, f function, t type, u role, h operators and casts) and an OID.
 
 CREATE FUNCTION sluice.changes(since bigint) RETURNS json LANGUAGE plpgsql STABLE SET jit = off :BY_INDEX AS $$
+DECLARE
+  head record;
+  keys json;
+  gone json;
+  changed json;
 BEGIN
-  RETURN (SELECT json_build_object('Format', :FORMAT, 'Starts', l.starts, 'Halves', l.halves, 'Revision', v.version,
-    'Keys', (SELECT json_agg(key) FROM sluice.objects WHERE v.dropped > since),
-    'Dropped', (SELECT json_agg(key) FROM sluice.dropped_objects d WHERE v.version > since AND d.version > since),
-    'Changed', (SELECT json_object_agg(key, description) FROM sluice.objects o WHERE v.version > since AND o.version > since))
-  FROM sluice.schema_version v, sluice.layout l);
+  SELECT starts, halves, version, v.dropped > since AS forgets INTO head FROM sluice.schema_version v, sluice.layout;
+  IF head.forgets THEN
+    keys := (SELECT json_agg(key) FROM sluice.objects);
+  END IF;
+  IF head.version > since THEN
+    SELECT (SELECT json_agg(key) FROM sluice.dropped_objects WHERE version > since), json_object_agg(key, description)
+      INTO gone, changed FROM sluice.objects WHERE version > since;
+  END IF;
+  RETURN json_build_object('Format', :FORMAT, 'Starts', head.starts, 'Halves', head.halves, 'Revision', head.version, 'Keys', keys, 'Dropped', gone, 'Changed', changed);
 END $$;
 
 CREATE VIEW sluice.user_schemas AS
@@ -154,8 +163,9 @@ DECLARE
 BEGIN
   SELECT * INTO c FROM pg_class WHERE oid = target;
   SELECT label, objsubid INTO placement FROM sluice.labels WHERE objoid = target AND classoid = 'pg_class'::regclass;
-  SELECT ARRAY(SELECT oid FROM pg_policy WHERE polrelid = target) AS policies, indexes, unique_keys, checks, foreign_keys, defers, computes
+  SELECT ARRAY(SELECT oid FROM pg_policy WHERE polrelid = target) AS policies, indexes, unique_keys, without_key, checks, foreign_keys, defers, computes
     INTO has FROM (SELECT coalesce(array_agg(indexrelid ORDER BY indexrelid), '{}') AS indexes, bool_or(indisunique OR indisexclusion) AS unique_keys,
+        bool_or(indisexclusion OR indisunique AND placement.objsubid <> ALL (indkey[:indnkeyatts - 1])) AS without_key,
         bool_or(indexprs IS NOT NULL OR indpred IS NOT NULL) AS computes FROM pg_index WHERE indrelid = target) i,
       (SELECT bool_or(conbin IS NOT NULL) AS checks, bool_or(contype = 'f') AS foreign_keys, bool_or(condeferrable) AS defers FROM pg_constraint WHERE conrelid = target) k;
   SELECT jsonb_build_object(
@@ -164,8 +174,7 @@ BEGIN
       WHEN placement.label = 'reference' THEN 2 WHEN placement.label = 'shard key' THEN 1 ELSE 0 END,
     'Columns', sluice.describe_columns(target), 'Key', count(*) FILTER (WHERE attnum BETWEEN 1 AND placement.objsubid - 1 AND NOT attisdropped), 'KeyNumber', placement.objsubid,
     'Unique', CASE WHEN has.unique_keys THEN sluice.describe_unique(target) END,
-    'GlobalKeys', CASE WHEN placement.label = 'shard key' AND has.unique_keys THEN
-      CASE WHEN EXISTS (SELECT FROM sluice.global_indexes WHERE indrelid = target) THEN sluice.describe_global_keys(target) END END,
+    'GlobalKeys', CASE WHEN placement.label = 'shard key' AND has.without_key THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', CASE WHEN has.foreign_keys THEN sluice.describe_references(target) END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
     'Bounded', c.relpartbound::text LIKE '% :is_default false %',

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -88,7 +89,23 @@ func (n notes) fillTexts() (texts []string) {
 
 // mayFill reports whether the statement is one that can compute values for a table's rows.
 func (c *change) mayFill() bool {
-	return c.commands(pg.AlterTableType_AT_AddColumn) != nil || c.commands(pg.AlterTableType_AT_AlterColumnType) != nil
+	return slices.ContainsFunc(c.commands(pg.AlterTableType_AT_AddColumn), c.mayComputeColumn) || c.commands(pg.AlterTableType_AT_AlterColumnType) != nil
+}
+
+// mayComputeColumn is false if ADD COLUMN surely gives all rows NULL or a constant, of a built-in type, and checks nothing else.
+func (c *change) mayComputeColumn(cmd *pg.AlterTableCmd) bool {
+	column := cmd.Def.GetColumnDef()
+	schema, name := tree.Name(column.TypeName.GetNames())
+	builtin := schema == "pg_catalog" || schema == "" && c.before.Type(c.Path, "", name) == nil && slices.Contains(slices.Collect(maps.Values(catalog.BuiltinTypes())), name)
+	return !builtin || slices.ContainsFunc(column.Constraints, func(n *pg.Node) bool {
+		switch constraint := n.GetConstraint(); constraint.Contype {
+		case pg.ConstrType_CONSTR_NULL, pg.ConstrType_CONSTR_NOTNULL:
+			return false
+		case pg.ConstrType_CONSTR_DEFAULT:
+			return constraint.RawExpr.GetAConst() == nil || !isConstant(constraint.RawExpr, addedColumn{})
+		}
+		return true
+	})
 }
 
 // keepsToNamedTables reports whether the statement is an ALTER TABLE that can use no other rows than those of its tables and their heirs,

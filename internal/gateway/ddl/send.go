@@ -59,7 +59,9 @@ var privileged = catalog.Privileged
 // schema lock and table locks order it, so it needs no snapshot across shards.
 func (c *change) part(s shardwire.Statement, shard int, joined bool) txn.Statement {
 	s.Effect = shardwire.RunsCode
-	s.Options |= shardwire.Once
+	if s.Options |= shardwire.Once; catalog.IsPrivileged(s) {
+		s.Options |= shardwire.Own
+	}
 	s.Access.Sight = shardwire.If(shard != 0 || s.SQL != c.SQL || !c.runsQuery(), shardwire.Blind)
 	if c.runsQuery() && !c.temporary {
 		s.Access.Writes = shardwire.AllTables // it does more than lock, so the snapshot is not left till later
