@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -44,6 +45,32 @@ func (c *collector) collect() error {
 		err = c.finishSpool()
 	}
 	return c.keep(c.step, c.table, err)
+}
+
+// collectAside runs a step that will run again, and reports whether its rows fit in memory. They are kept only in c.table.
+func (c *collector) collectAside() (fits bool, err error) {
+	r := c.run
+	r.later = c.announce(c.steps[slices.Index(c.steps, c.step):])
+	defer func() { r.later = nil }()
+	parts, err := c.addStep(c.step, nil)
+	if err == nil {
+		err = c.read(parts)
+	}
+	if errors.Is(err, errWrongGuess) {
+		return false, discard(parts, r)
+	}
+	return true, err
+}
+
+// discard reads to their end the parts of a step whose rows are not wanted. The statement goes on, on the same snapshot.
+func discard(parts *partSet, r *Run) error {
+	for rows := (asArriving{parts}); ; {
+		if messages, err := rows.Next(); err != nil {
+			return err
+		} else if messages == nil {
+			return r.endBatch()
+		}
+	}
 }
 
 // read takes few rows in the order of the shards, so that a result is the same from run to run. For many, no shard must wait.

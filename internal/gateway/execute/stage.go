@@ -32,6 +32,8 @@ func stageOf(s physical.Stage) stage {
 	switch s := s.(type) {
 	case *physical.Gather:
 		return gather{s}
+	case *physical.Trace:
+		return trace{s}
 	case *physical.Claim:
 		return claim{s}
 	case *physical.JoinLock:

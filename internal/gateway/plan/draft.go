@@ -22,8 +22,11 @@ func (d *draft) addGather(step *physical.Step) {
 // guessFew marks the stages that were added since an earlier draft as good only for few rows.
 func (d *draft) guessFew(since draft) {
 	for _, stage := range d.stages[len(since.stages):] {
-		if g, ok := stage.(*physical.Gather); ok {
-			g.Guess = true
+		switch s := stage.(type) {
+		case *physical.Gather:
+			s.Guess = true
+		case *physical.Trace:
+			s.Whole.Guess = true
 		}
 	}
 }
@@ -31,6 +34,13 @@ func (d *draft) guessFew(since draft) {
 // mayRegroup says by what the last step's rows could be repartitioned.
 func (d *draft) mayRegroup(by []physical.KeyColumn) {
 	d.stages[len(d.stages)-1].(*physical.Gather).Groups = by
+}
+
+// makeTrace gives t the last two steps.
+func (d *draft) makeTrace(t *physical.Trace) {
+	n := len(d.stages) - 2
+	t.Level, t.Whole = d.stages[n].(*physical.Gather).Step, d.stages[n+1].(*physical.Gather)
+	d.stages = append(d.stages[:n:n], t)
 }
 
 // makeClaim gives c all steps so far, of which the last three are its own.

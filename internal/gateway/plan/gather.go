@@ -273,7 +273,7 @@ func (b *builder) replaceTable(p place, table *scope.Source) error {
 	if err := b.supplyMatches(f); err != nil {
 		return err
 	}
-	in, err := b.receive(b.newName(), f)
+	in, err := b.receiveTable(p, table, f)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,10 @@
 package physical
 
-// Stage is a *Gather, a *Claim or a *JoinLock. Its steps' rows are kept in text format.
+// Stage is a *Gather, a *Trace, a *Claim or a *JoinLock. Its steps' rows are kept in text format.
 type Stage interface{ stage() }
 
 func (*Gather) stage()   {}
+func (*Trace) stage()    {}
 func (*Claim) stage()    {}
 func (*JoinLock) stage() {}
 
@@ -17,6 +18,15 @@ type Gather struct {
 	Guess bool
 	// Groups, if set, says that another Program can go on from here, and repartition many rows by these columns.
 	Groups []KeyColumn
+}
+
+// Trace gathers those of a table's rows that a recursive query can reach. It has two steps, and keeps the rows as the second's.
+type Trace struct {
+	// Level finds the rows for the values in a Column of an earlier step, Start. It is repeated with the values that it gives in column Next.
+	Level               *Step
+	Start, Column, Next int
+	// Whole gives all rows, and runs only if the levels turn out too many or too large.
+	Whole *Gather
 }
 
 // Claim locks the rows of a query with LIMIT or ORDER BY, and no others. It is a Program's first stage.
