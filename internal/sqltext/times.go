@@ -25,7 +25,8 @@ func TimeWords() string { return "{" + strings.Join(timeWords, ",") + "}" }
 
 // HasParts reports whether text starts as an array, range or row does.
 func HasParts(text string) bool {
-	return strings.IndexAny(strings.TrimSpace(text), "{[(") == 0
+	text = strings.TrimSpace(text)
+	return text != "" && strings.IndexByte("{[(", text[0]) >= 0
 }
 
 // SpellsClock reports whether text, or one of its parts, may be read as a time from the clock.
@@ -43,6 +44,9 @@ func SpellsClock(text string) bool {
 
 func isClockTime(text string) bool {
 	const mostFields = 25 // PostgreSQL's MAXDATEFIELDS
+	if !fitsTime(text) {
+		return false
+	}
 	var clock, now, namedZone bool
 	for _, token := range timeToken.FindAllStringSubmatch(strings.ToLower(unquoted.Replace(text)), mostFields) {
 		word, rest := token[1], token[2]
@@ -57,4 +61,15 @@ func isClockTime(text string) bool {
 		}
 	}
 	return clock && (!now || !namedZone) // 'now' brings its own zone
+}
+
+// fitsTime reports whether text has few enough letters and digits. PostgreSQL copies those of a time into a buffer of at most 153 bytes.
+func fitsTime(text string) bool {
+	room := 153
+	for i := 0; i < len(text) && room >= 0; i++ {
+		if c := text[i]; 'a' <= c|0x20 && c|0x20 <= 'z' || '0' <= c && c <= '9' {
+			room--
+		}
+	}
+	return room >= 0
 }

@@ -2,6 +2,7 @@ package sqltext
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -14,6 +15,8 @@ func TestTimesAreToldFromProse(t *testing.T) {
 		"now": true, "today UTC": true, "today est": true, "Japan tomorrow": true, "on monday today at 10:00 pm est": true,
 		"today xyz3abc": true, "today America/Port-au-Prince": true, "today10:00": true,
 		"{" + times + ",now}": true, "{" + times + `,nzdt to"day"}`: true, `("today 10:00 UTC",` + times + ")": true,
+
+		"today" + strings.Repeat(" ", 500) + "est": true, "now " + strings.Repeat("1", 500): false,
 
 		"Today only": false, "buy now": false, "DUE TODAY": false, "call me, now": false, "today: sale": false,
 		"buy-now": false, "/buy/now": false, "now-playing": false, "item5 now": false, "check-in today": false,

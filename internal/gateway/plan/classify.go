@@ -9,7 +9,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
-	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -29,8 +28,8 @@ func (s source) planIn(turn *seat) (_ *Plan, err error) {
 	if s.params > math.MaxUint16 {
 		return nil, sqlerr.New("42P02", "there is no parameter $%d", s.params)
 	}
-	if q := s.abridgedQuery(turn); q != nil {
-		return s.newPlan(q, bareNames(routine.Statement(s.abridge(turn.maxTokens()).sql))), nil
+	if q, names := s.abridgedQuery(turn); q != nil {
+		return s.newPlan(q, names), nil
 	}
 	if err := turn.take(sql); err != nil {
 		return nil, err

@@ -36,31 +36,32 @@ type longList struct {
 	items []bulkItem
 }
 
-// abridgedQuery plans a statement from its abridgement. It returns nil if it has none, or cannot be planned.
-func (s source) abridgedQuery(turn *seat) *Query {
+// abridgedQuery plans a statement from its abridgement, and gives its bareNames. It returns nil if it has none, or cannot be planned.
+func (s source) abridgedQuery(turn *seat) (_ *Query, names []string) {
 	if len(s.sql) < 2*minLongList || len(s.sql) > sqltext.MaxStatement || !utf8.ValidString(s.sql) || strings.IndexByte(s.sql, 0) >= 0 {
-		return nil
+		return nil, nil
 	}
 	if !s.isQuery() || turn.takeBytes(len(s.sql)/scanShare) != nil {
-		return nil
+		return nil, nil
 	}
 	if s.abridged = s.abridge(turn.maxTokens()); s.abridged.lists == nil || turn.takeBeside(s.abridged.sql, s.abridged.cutTokens) != nil {
-		return nil
+		return nil, nil
 	}
 	s.params += len(s.abridged.lists)
 	statements, err := sqltext.Parse(s.abridged.sql)
 	if err != nil || len(statements) != 1 {
-		return nil
+		return nil, nil
 	}
+	names = bareNames(statements[0].Stmt)
 	statement, _ := s.classify(statements[0].Stmt) // planning it in full gives the error its position
 	q, _ := statement.(*Query)
 	if q == nil || s.hidesClock(q) {
-		return nil
+		return nil, nil
 	}
 	if q.Split != nil && s.abridged.sample != "" && s.clientParams() == 0 && q.Describe == s.sql {
 		q.Describe, q.Sampled = s.abridged.sample, true
 	}
-	return q
+	return q, names
 }
 
 func (s source) isQuery() bool {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"reflect"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -19,9 +20,8 @@ func bareNames(statement *pg.Node) (names []string) {
 	tree.Walk(statement, func(n *pg.Node) bool {
 		note(n.GetRangeVar().GetSchemaname(), n.GetRangeVar().GetRelname())
 		// Many statements hold their table outside any Node.
-		m := n.ProtoReflect()
-		if field := m.WhichOneof(m.Descriptor().Oneofs().Get(0)); field != nil {
-			if holder, ok := m.Get(field).Message().Interface().(interface{ GetRelation() *pg.RangeVar }); ok {
+		if n.Node != nil {
+			if holder, ok := reflect.ValueOf(n.Node).Elem().Field(0).Interface().(interface{ GetRelation() *pg.RangeVar }); ok {
 				note(holder.GetRelation().GetSchemaname(), holder.GetRelation().GetRelname())
 			}
 		}

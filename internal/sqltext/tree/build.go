@@ -2,6 +2,8 @@ package tree
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -12,18 +14,47 @@ import (
 // Select parses a query that Sluice or PostgreSQL wrote, and puts args in place of $1, $2 and so on.
 // It panics if the text does not parse.
 func Select(sql string, args ...*pg.Node) *pg.SelectStmt {
-	statements, err := sqltext.Parse(sql)
-	if err != nil {
-		panic(fmt.Errorf("parse %q: %w", sql, err))
-	}
-	Walk(statements[0].Stmt, func(n *pg.Node) bool {
+	statement := Clone(template(sql))
+	Walk(statement, func(n *pg.Node) bool {
 		if p := n.GetParamRef(); p != nil {
 			n.Node = args[p.Number-1].Node
 			return false
 		}
 		return true
 	})
-	return statements[0].Stmt.GetSelectStmt()
+	return statement.GetSelectStmt()
+}
+
+// The planner builds from the same few short texts, each of which takes three times as long to parse as to copy.
+const maxTemplates, maxTemplateSize = 1000, 200
+
+var (
+	templates     sync.Map
+	templateCount atomic.Int32
+)
+
+type templateKey struct {
+	version int
+	sql     string
+}
+
+// template returns a statement's tree, which the caller must not change.
+func template(sql string) *pg.Node {
+	key := templateKey{sqltext.Version(), sql}
+	if known, ok := templates.Load(key); ok {
+		return known.(*pg.Node)
+	}
+	statements, err := sqltext.Parse(sql)
+	if err != nil {
+		panic(fmt.Errorf("parse %q: %w", sql, err))
+	}
+	if len(sql) <= maxTemplateSize {
+		if templateCount.Add(1)%maxTemplates == 0 {
+			templates.Clear()
+		}
+		templates.Store(key, statements[0].Stmt)
+	}
+	return statements[0].Stmt
 }
 
 // Expr is Select for an expression.

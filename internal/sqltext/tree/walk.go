@@ -85,23 +85,30 @@ func depth(v reflect.Value) (deepest int) {
 	return deepest
 }
 
-var branchCache sync.Map
+// layout lists the fields of a struct by their indexes: those that can lead to nodes, and those that tell two apart.
+type layout struct{ branches, compared []int }
 
-// branches lists the fields of a struct that can lead to nodes.
-func branches(t reflect.Type) []int {
-	if known, ok := branchCache.Load(t); ok {
-		return known.([]int)
+var layouts sync.Map
+
+func layoutOf(t reflect.Type) *layout {
+	if known, ok := layouts.Load(t); ok {
+		return known.(*layout)
 	}
-	var fields []int
+	l := new(layout)
 	for i := range t.NumField() {
 		f := t.Field(i)
 		if k := f.Type.Kind(); f.IsExported() && (k == reflect.Pointer || k == reflect.Interface || k == reflect.Slice && f.Type.Elem().Kind() == reflect.Pointer) {
-			fields = append(fields, i)
+			l.branches = append(l.branches, i)
+		}
+		if f.IsExported() && !strings.HasSuffix(f.Name, "Location") {
+			l.compared = append(l.compared, i)
 		}
 	}
-	branchCache.Store(t, fields)
-	return fields
+	layouts.Store(t, l)
+	return l
 }
+
+func branches(t reflect.Type) []int { return layoutOf(t).branches }
 
 // Any reports whether some node in m satisfies test.
 func Any(m proto.Message, test func(*pg.Node) bool) bool {
@@ -139,8 +146,8 @@ func equal(a, b reflect.Value, sameColumn func(a, b *pg.ColumnRef) bool) bool {
 		}
 		return same
 	case reflect.Struct:
-		for i := range a.NumField() {
-			if f := a.Type().Field(i); f.IsExported() && !strings.HasSuffix(f.Name, "Location") && !equal(a.Field(i), b.Field(i), sameColumn) {
+		for _, i := range layoutOf(a.Type()).compared {
+			if !equal(a.Field(i), b.Field(i), sameColumn) {
 				return false
 			}
 		}
