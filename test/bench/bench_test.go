@@ -86,7 +86,7 @@ func TestOnACluster(t *testing.T) {
 	})
 
 	for _, scenario := range []string{"point --literal", "write", "transfer --span 3 --pipelined --skew 0.9 --random-order",
-		"export --form ordered", "copy --batch 1000", "aggregate", "connect"} {
+		"export --form ordered", "copy --batch 1000", "aggregate", "connect", "migrate --beside 3"} {
 		t.Run(scenario, func(t *testing.T) {
 			testcluster.Lengthen(t, func(factor int) error {
 				if total := mustRun(t, scenario+" --rows 5000 --sessions 2 --warmup 0s", dir, seconds(factor)).Summarize().Total; total.Statements+total.Rows == 0 {

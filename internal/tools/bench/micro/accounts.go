@@ -17,7 +17,7 @@ import (
 
 // Commands returns the scenarios.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{pointCommand(), writeCommand(), transferCommand(), exportCommand(), copyCommand(), aggregateCommand(), connectCommand()}
+	return []*cobra.Command{pointCommand(), writeCommand(), transferCommand(), exportCommand(), copyCommand(), aggregateCommand(), connectCommand(), migrateCommand()}
 }
 
 // filler brings a row to about 100 bytes.
