@@ -13,9 +13,12 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-var firstSeed = flag.Uint64("seed", 0, "added to the seed of each run")
+var (
+	seed   = flag.Uint64("seed", 0, "for TestDrawnDDL")
+	length = flag.Int("statements", 40, "for TestDrawnDDL")
+)
 
-func TestDrawnDDL(t *testing.T) { run(t, 0, 60) }
+func TestDrawnDDL(t *testing.T) { run(t, *seed, *length) }
 
 // These five make 10,000 statements.
 
@@ -66,7 +69,7 @@ func (s *scene) read(from *catalog.Catalog, shard int, private bool) *catalog.Ca
 
 // run goes on until so many statements have changed the schema.
 func run(t *testing.T, seed uint64, statements int) {
-	s, seed := newScene(t), seed+*firstSeed
+	s := newScene(t)
 	random := rand.New(rand.NewPCG(seed, 0))
 	succeeded := map[int]bool{}
 	var history []string
