@@ -75,7 +75,7 @@ func run(t *testing.T, seed uint64, statements int) {
 	var history []string
 	defer func() {
 		if t.Failed() {
-			t.Logf("seed %d, after:\n%s", seed, strings.Join(history[max(0, len(history)-40):], ";\n"))
+			t.Logf("seed %d, after:\n%s", seed, strings.Join(history[max(0, len(history)-12):], ";\n"))
 		}
 	}()
 	for done := 0; done < statements; {
@@ -148,10 +148,13 @@ const searchSQL = `DO $$
 DECLARE
 	counts bigint[] := pg_sluice.write_counts();
 	stored jsonb := (SELECT jsonb_object_agg(key, description) FROM sluice.objects);
+	triggers text[] := ARRAY(SELECT concat(tgrelid::regclass, ' ', tgname) FROM pg_trigger);
 BEGIN
 	PERFORM pg_sluice.reconcile(pg_sluice.everything(), pg_sluice.catalogs());
 	PERFORM pg_sluice.describe('anew', pg_sluice.everything(), pg_sluice.catalogs(), '{}') WHERE sluice.own_shard() = 0;
 	RAISE USING ERRCODE = 'SL000', MESSAGE = concat(nullif(pg_sluice.grown(counts, pg_sluice.write_counts()), '{}'),
+		(SELECT string_agg(concat(' ', 'dropped ' || old, 'made ' || new), '') FROM unnest(triggers) old
+			FULL JOIN (SELECT concat(tgrelid::regclass, ' ', tgname) FROM pg_trigger) AS now (new) ON old = new WHERE old IS NULL OR new IS NULL),
 		(SELECT string_agg(format(E'\n%s was\n%s\nand is\n%s', key, value, description), '') FROM jsonb_each(stored) FULL JOIN sluice.objects USING (key)
 			WHERE value IS DISTINCT FROM description));
 END $$`

@@ -210,7 +210,7 @@ BEGIN
   functions := ARRAY(SELECT objoid FROM sluice.labels WHERE classoid = 'pg_proc'::regclass UNION SELECT tgfoid FROM pg_trigger WHERE NOT tgisinternal);
   FOR g IN
     WITH RECURSIVE code AS MATERIALIZED (
-      SELECT lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source,
+      SELECT lower(coalesce(pg_get_function_sqlbody(oid), sluice.own_text(prosrc))) AS source,
         EXISTS (SELECT FROM sluice.labels WHERE objoid = oid AND classoid = 'pg_proc'::regclass OFFSET 0) AS declared FROM pg_proc WHERE oid = ANY (functions)
     ), ways (relation, way) AS (
       -- A write also reaches a table through its parents, and through views.
