@@ -75,6 +75,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [locked-joins](locked-joins.md) | How are the rows of a join locked when they lie on several shards? |
 | | [key-values](key-values.md) | Which types, functions and partitions can a global key have? |
 | | [extensions](extensions.md) | How is an untrusted extension installed, and where may its code run? |
+| | [recursion](recursion.md) | How does a recursive query get only the rows that it reaches? |
 | | [joins](joins.md) | How do rows of any number reach the shards that need them? |
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
@@ -93,6 +94,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
+| | [ddl-costs](ddl-costs.md) | How does a DDL statement come to cost only what it touches? |
 | | [slow-paths](slow-paths.md) | Where did the time of DDL, of distributing a table and of `pgbench -i` go? |
 | | [sequences](sequences.md) | How do serial values stay in order across shards, in triggers too? |
 | | [upgrades](upgrades.md) | How does a new release change the catalog under prepared transactions? |

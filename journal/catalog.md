@@ -1,6 +1,6 @@
 # The catalog and schema versions
 
-*The scan of functions' bodies for names gave way to [parsing them](classes.md#bodies).*
+*The scan of functions' bodies for names gave way to [parsing them](classes.md#bodies), and the search of whole catalogs to [what a statement has touched](ddl-costs.md).*
 
 ## Problem
 

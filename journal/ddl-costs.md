@@ -1,0 +1,47 @@
+# What a DDL statement costs
+
+## Problem
+
+Among a few tables `ADD COLUMN` took 220 times PostgreSQL's time, and beside 2,000 it took 1,770 times. [Three earlier passes](slow-paths.md) had trimmed single queries, and gained little. `pg_stat_statements` with `track = all`, and a profile of the gateway, showed three kinds of cost.
+
+| Where | What grew with the schema |
+| --- | --- |
+| Every shard, after each statement | Some twenty searches of whole catalogs, for what to refuse and what to make. A digest of every object's owner. Before each `ADD COLUMN`, a note of every table's file and scans. |
+| Shard 0 | A rename described every object anew. A drop sent the keys of all that were left. Each read of the changes scanned all descriptions. |
+| The gateway | It derived its whole catalog three times: after the statement, after learning the new types' OIDs, and after the commit. One trigger that calls made that 60% of its time, since each derivation parsed the body's variants again. |
+
+## How a shard knows what was touched
+
+| Option | Judgement |
+| --- | --- |
+| Event triggers, and `pg_depend` from their objects | They do not tell of `TRUNCATE`, of the partitions that a command recurses to, of the other end of a foreign key, or of Sluice's own writes to the catalogs. Each needs a rule, and a missing rule gives a stale catalog. |
+| The transaction's WAL | It is exact, but can be read only once it is flushed. |
+| Scanning each catalog for the transaction's own rows | It is exact for all but deletions, and takes about 0.1 µs a row. That suits `pg_proc` and `pg_type`, but not `pg_attribute`. |
+| The transaction's locks, and its counts of rows written to each catalog | Chosen. PostgreSQL keeps both whatever the route. |
+
+The locks name the relations. The counts say at run time which kinds of work can be skipped, so no list of statements decides that. The counts of the last statement are kept, so one `CREATE FUNCTION` does not burden the rest of its transaction. Functions and types take no locks, and are found by the scan.
+
+Three things are left, and `ddl/scope.go` has them.
+
+- **Names.** A description spells other objects' names. `pg_depend` misses some, such as a table in a constant of type `regclass[]`. So the gateway searches the descriptions' text for the old name, and has the holders described again. For a block it goes by the noted commands, and no longer by a regular expression on the block's text.
+- **Rights on columns,** since `GRANT` locks nothing.
+- **Work outside the transaction,** such as `VACUUM FULL`. It is followed by the search of everything, which is the same code with all relations as touched.
+
+A shard refuses an `ALTER TABLE` that rewrites a table which the gateway did not expect.
+
+The digest of owners served to notice a `REASSIGN OWNED` in dynamic SQL. That now goes by the count of updates to `pg_shdepend`, and by whether a row of it is the transaction's own.
+
+## The gateway
+
+| Option | Judgement |
+| --- | --- |
+| Derive only the functions that depend on the change | Which statements call is settled in rounds over all functions. A gateway that came by another way could want another body than one that has just started. Not built. |
+| Derive the changed tables, and all linked to them, apart from the rest | Chosen, where no code can reach them. That is judged by the words in the code, its footprints, and the types of the fields that it names. Otherwise everything is derived, as before. |
+| Keep the parsed variants of a body | Chosen. It changes no result. |
+| Start from the transaction's last private catalog | Chosen. The types' OIDs and the commit then derive nothing. |
+
+## The oracle
+
+`test/incremental` draws DDL from some 130 templates, alone, in transactions, after savepoints and in blocks. After each commit every shard reconciles and describes everything, and must find nothing to change. A catalog that has followed each change must equal one read at once, in every field, and the one before must be as it was.
+
+It found two things that the old searches had mended one statement late: a new shard lacked the default role's stepper, and a placement guard went by the words of a body's rewritten text.
