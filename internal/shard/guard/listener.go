@@ -180,6 +180,9 @@ func (l *listener) count(readOrWrite uintptr) {
 	_, _, _ = unix.RawSyscall(readOrWrite, uintptr(l.nudges), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }
 
+// yield is a real call, at which Go can stop a loop. Go's signal would nearly always arrive within the system call, where it cannot.
+//
+//go:noinline
 func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
 
 // send fails only if nobody waits for the reply.

@@ -132,6 +132,28 @@ func TestSeveralThreadsAnswerEachCallAndLetGoStopThem(t *testing.T) {
 	}
 }
 
+// Go may have stopped the lock's holder already. If this fails, it hangs.
+func TestGoCanStopAThreadThatWaitsForTheLine(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var mu spinLock
+	mu.lock()
+	var deaf atomic.Bool
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		runtime.LockOSThread() // for good, so that the thread ends with the test
+		check(unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGURG - 1)}}, nil))
+		deaf.Store(true)
+		mu.lock()
+	}()
+	for !deaf.Load() {
+		runtime.Gosched()
+	}
+	runtime.GC()
+	mu.unlock()
+	<-ended
+}
+
 func TestReadThatWaitsForTheDiskHoldsUpNoOtherAndIsHandedOverInTheEnd(t *testing.T) {
 	handed := make(chan call, 8)
 	c := startCrew(t, 1, 2, func(c *call) (reply, error) {
