@@ -61,9 +61,17 @@ func (c *Catalog) triggersSkip(r *Relation, kinds Write) bool {
 	})
 }
 
+// InsertsByTrigger reports whether a write only inserts into a view that has an INSTEAD OF trigger for that. The view's query then plays no part.
+func (r *Relation) InsertsByTrigger(kinds Write) bool {
+	return r.Kind == View && kinds == Insert && slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Row && t.On&Insert != 0 })
+}
+
 // useSelects covers a view's query, or a table's policies.
 func (c *Catalog) useSelects(u *Usage, how use) {
 	r, inner := how.relation, use{touch: Reads}
+	if how.touch&Reads == 0 && r.InsertsByTrigger(how.kinds) {
+		return
+	}
 	if r.Kind == View {
 		inner = use{touch: Reads | how.touch, kinds: how.kinds, excludes: how.excludes}
 	}

@@ -356,6 +356,31 @@ BEGIN
   EXECUTE sluice.call(statement, 'value', true, arguments, settings) INTO answer;
 END $$;
 
+-- The same in FROM.
+CREATE FUNCTION sluice.call_volatile_rows(statement text, arguments json, settings text[], sample anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  RETURN QUERY EXECUTE sluice.call(statement, 'rows', false, arguments, settings);
+END $$;
+
+CREATE FUNCTION sluice.call_volatile_records(statement text, arguments json, settings text[]) RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  RETURN QUERY EXECUTE sluice.call(statement, 'rows', false, arguments, settings);
+END $$;
+
+CREATE FUNCTION sluice.call_stable_rows(statement text, arguments json, settings text[], sample anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  RETURN QUERY EXECUTE sluice.call(statement, 'rows', true, arguments, settings);
+END $$;
+
+CREATE FUNCTION sluice.call_stable_records(statement text, arguments json, settings text[]) RETURNS SETOF record LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM sluice.await_turn();
+  RETURN QUERY EXECUTE sluice.call(statement, 'rows', true, arguments, settings);
+END $$;
+
 CREATE FUNCTION sluice.call_void(statement text, arguments json, settings text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM sluice.await_turn(), sluice.call(statement, 'count', false, arguments, settings);

@@ -27,3 +27,20 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
   NULL; -- A prepared transaction has read it. Clients are denied the view until the next upgrade tries again.
 END $$;
+
+-- Tools list the tables and views outside PostgreSQL's own schemas, and then read, empty or drop them. So clients are not shown Sluice's.
+DO $$
+DECLARE
+  patience constant text := current_setting('lock_timeout');
+  v regclass;
+BEGIN
+  SET LOCAL allow_system_table_mods = on;
+  SET LOCAL lock_timeout = '1ms';
+  FOREACH v IN ARRAY '{pg_tables, pg_views, pg_indexes}'::regclass[] LOOP
+    CONTINUE WHEN pg_get_viewdef(v) LIKE '%sluice%';
+    EXECUTE format('CREATE OR REPLACE VIEW %s AS %s AND (n.nspname <> ''sluice'' OR SESSION_USER = ''postgres'')', v, rtrim(pg_get_viewdef(v), ';'));
+  END LOOP;
+  PERFORM set_config('lock_timeout', patience, true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL; -- A prepared transaction has read one, and cannot end before the shard serves. The next upgrade tries again.
+END $$;

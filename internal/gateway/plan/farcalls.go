@@ -95,23 +95,35 @@ func (a *analysis) canCallFar() bool {
 		inDefault := func(c catalog.Column) bool { return c.Default != "" && tree.Any(a.defaultExpr(&c), isFar) }
 		return t.Relation != nil && t == t.Query.Target && (t.Relation.Through != nil || t.Relation.Kind == catalog.View || slices.ContainsFunc(t.Relation.Columns, inDefault))
 	}
-	inView := func(v scope.View) bool { return tree.Any(v.Definition, isFar) }
-	if a.node.GetCallStmt() != nil || slices.ContainsFunc(a.bound.Tables, collated) ||
-		slices.ContainsFunc(a.bound.Tables, hidesUse) || slices.ContainsFunc(a.views, inView) {
+	if a.node.GetCallStmt() != nil || slices.ContainsFunc(a.bound.Tables, collated) || slices.ContainsFunc(a.bound.Tables, hidesUse) {
 		return false
 	}
+	inFrom := map[*pg.Node]bool{}
 	return !tree.Any(a.node, func(n *pg.Node) bool {
 		functions := a.farFunctions(n)
+		if call := loneFunction(n); isFar(call) {
+			inFrom[call] = true
+			return !a.canCallForRows(a.farFunctions(call))
+		}
 		unfit := func(f *catalog.Function) bool {
 			result := a.catalog.TypeByOID(a.catalog.BaseType(f.Result))
 			scalar := a.catalog.TypeName(f.Result).Name != "" && (result == nil || result.Kind != catalog.Composite)
 			acts := f.ReturnsVoid() && f.Volatility == catalog.Volatile
 			alike := f.Volatility == functions[0].Volatility && f.ReturnsVoid() == functions[0].ReturnsVoid()
 			return f.Declared || f.KeyArgument == 0 || a.catalog.KeyRow(f) != nil || slices.ContainsFunc(n.GetFuncCall().Args, tree.IsStar) ||
-				f.ReturnsSet || f.Aggregate || f.Sets != nil || f.SetsConstraints || !alike || !acts && (!scalar || f.ReturnsVoid())
+				f.Aggregate || f.Sets != nil || f.SetsConstraints || !alike || !inFrom[n] && (f.ReturnsSet || !acts && (!scalar || f.ReturnsVoid()))
 		}
 		return slices.ContainsFunc(functions, unfit) || n.GetCollateClause() != nil || n.GetRangeFunction() != nil && tree.Any(n, isFar)
 	})
+}
+
+// exposeFarCalls keeps steps from naming the views that use such a function, which a shard would run as they are stored.
+func (a *analysis) exposeFarCalls() {
+	for _, v := range a.views {
+		if tree.Any(v.Definition, func(n *pg.Node) bool { return a.farFunctions(n) != nil }) {
+			a.exposed = append(a.exposed, v.Relation)
+		}
+	}
 }
 
 // withFarCalls returns a copy of a step's tree that has those calls.
@@ -122,7 +134,7 @@ func (a *analysis) withFarCalls(node *pg.Node) (*pg.Node, error) {
 		if target := n.GetResTarget(); target != nil && target.Name == "" && !tree.IsStar(target.Val) {
 			target.Name = tree.ColumnName(target)
 		}
-		if a.farFunctions(n) != nil {
+		if a.farFunctions(loneFunction(n)) != nil || a.farFunctions(n) != nil && (uses == nil || loneFunction(uses[len(uses)-1]) != n) {
 			uses = append(uses, n)
 		}
 		return true
@@ -135,8 +147,9 @@ func (a *analysis) withFarCalls(node *pg.Node) (*pg.Node, error) {
 	return node, nil
 }
 
-func (a *analysis) callFar(n *pg.Node) error {
-	f, far, values := a.farFunctions(n)[0], tree.Clone(n), tree.Expr("ROW()")
+// farArguments returns the arguments for a function that stands in for a call, with $1 for the row of the call's own. Query makes the gateway's statement of the call.
+func (a *analysis) farArguments(call *pg.Node, query func(*pg.Node) *pg.SelectStmt) (arguments string, values *pg.Node, err error) {
+	far, values := tree.Clone(call), tree.Expr("ROW()")
 	for _, arg := range far.GetFuncCall().Args {
 		if named := arg.GetNamedArgExpr(); named != nil {
 			arg = named.Arg
@@ -146,8 +159,16 @@ func (a *analysis) callFar(n *pg.Node) error {
 			arg.Node = &pg.Node_ParamRef{ParamRef: &pg.ParamRef{Number: int32(len(row.Args))}}
 		}
 	}
-	sql, err := tree.Print(tree.Node(tree.Query([]*pg.Node{tree.Target("", far)})))
-	arguments := sqltext.Literal(sql+farMark) + ", sluice.pack($1), " + routine.SettingsSQL(a.catalog.CarriedSettings())
+	sql, err := tree.Print(tree.Node(query(far)))
+	return sqltext.Literal(sql+farMark) + ", sluice.pack($1), " + routine.SettingsSQL(a.catalog.CarriedSettings()), values, err
+}
+
+func (a *analysis) callFar(n *pg.Node) error {
+	if n.GetRangeFunction() != nil {
+		return a.callForRows(n)
+	}
+	f := a.farFunctions(n)[0]
+	arguments, values, err := a.farArguments(n, func(far *pg.Node) *pg.SelectStmt { return tree.Query([]*pg.Node{tree.Target("", far)}) })
 	switch {
 	case f.ReturnsVoid():
 		n.Node = tree.Expr("sluice.call_void("+arguments+")", values).Node

@@ -81,6 +81,8 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	}
 	if a.rewritten = a.rewritten || s.callsFar; s.callsFar && !a.canCallFar() {
 		return nil, errKeyedCall
+	} else if s.callsFar {
+		a.exposeFarCalls()
 	}
 	t := a.traits(node)
 	if t.writes || node.GetCallStmt() != nil {

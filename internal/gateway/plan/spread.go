@@ -328,12 +328,12 @@ func (b *builder) survey() error {
 	if err := b.borrowFilled(); err != nil {
 		return err
 	}
+	if err := b.pairPlaces(); err != nil {
+		return err
+	}
 	b.keepsDomains = b.domainsMatter()
 	b.surveyCollations()
 	for _, table := range b.bound.Tables {
-		if table.Key() != nil && slices.Contains(table.System, "ctid") {
-			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
-		}
 		if table == table.Query.Target && b.seesAllRows(table.Query) {
 			return errTransition(table.Table.Relname)
 		}

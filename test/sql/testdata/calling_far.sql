@@ -34,7 +34,52 @@ CREATE FUNCTION sellers() RETURNS SETOF text LANGUAGE plpgsql AS 'BEGIN RETURN Q
 SELECT * FROM sellers()
 TABLE users
 
+-- In views.
+CREATE VIEW board AS SELECT id, name_of(seller) FROM listings
+CREATE VIEW top AS SELECT name_of, count(*) FROM board WHERE id < 100 GROUP BY 1
+TABLE board
+SELECT * FROM board WHERE id = 3
+SELECT * FROM top ORDER BY 1 LIMIT 3
+SELECT b.name_of, u.name FROM board b JOIN users u ON u.id = b.id + 1
+
+-- In FROM.
+CREATE FUNCTION user_row(who int) RETURNS SETOF users LANGUAGE sql STABLE AS 'SELECT * FROM users WHERE id = who'
+CREATE FUNCTION one_user(who int) RETURNS users LANGUAGE sql STABLE AS 'SELECT * FROM users WHERE id = who'
+CREATE FUNCTION letters(who int) RETURNS TABLE (letter text) LANGUAGE sql STABLE AS $$SELECT regexp_split_to_table(name, '') FROM users WHERE id = who$$
+CREATE FUNCTION facts(who int, times int) RETURNS TABLE (n int, "Name" varchar) LANGUAGE sql STABLE AS 'SELECT generate_series(1, times), name FROM users WHERE id = who'
+CREATE FUNCTION counted(OUT was int, who int, OUT now int) LANGUAGE sql AS 'UPDATE users SET visits = visits + 1 WHERE id = who RETURNING visits - 1, visits'
+SELECT l.id, u.*, u FROM listings l, user_row(l.seller) u
+SELECT * FROM listings l LEFT JOIN LATERAL user_row(seller + 5) ON true
+SELECT l.id, u.*, u IS NULL FROM listings l, one_user(l.seller) u
+SELECT * FROM listings, letters(seller) WITH ORDINALITY WHERE id < 3
+SELECT id, x, n.* FROM listings, letters(seller) AS t (x), name_of(seller) n WHERE id < 3
+SELECT * FROM listings, name_of(length(name_of(seller))) ORDER BY id LIMIT 4
+SELECT * FROM listings, facts(seller, id % 3) WITH ORDINALITY AS f (a)
+SELECT sum(n), max("Name") FROM generate_series(1, 5) g, facts(g, $1) with 2
+SELECT sum(was), sum(now) FROM listings, counted(seller % 3)
+refused: SELECT * FROM listings, ROWS FROM (letters(seller), letters(id))
+
+-- An INSTEAD OF trigger calls too.
+CREATE VIEW people AS SELECT u.id, name, note FROM users u JOIN listings l ON l.seller = u.id
+CREATE FUNCTION add_person() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF NEW.name = 'nobody' THEN RETURN NULL; END IF; NEW.name := lower(NEW.name);
+ INSERT INTO users VALUES (NEW.id, NEW.name); INSERT INTO listings VALUES (NEW.id + 1000, NEW.id, (SELECT count(*) FROM users)); RETURN NEW; END$$
+CREATE TRIGGER add_person INSTEAD OF INSERT ON people FOR EACH ROW EXECUTE FUNCTION add_person()
+ALTER VIEW people ALTER name SET DEFAULT 'Unnamed'
+INSERT INTO people VALUES (21, 'A'), (22, 'nobody'), (23, 'C'), (24, DEFAULT) RETURNING *
+INSERT INTO people SELECT id + 30, name FROM people WHERE id > 20 ORDER BY id RETURNING *
+error: INSERT INTO people VALUES (41, 'D'), (3, 'E')
+CREATE FUNCTION enrol(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO people VALUES (n), (n + 1); END'
+SELECT enrol(60)
+TABLE people
+INSERT INTO people VALUES (70) ON CONFLICT DO NOTHING
+refused: DELETE FROM people
+
 -- The caller's rights hold.
 sluice: CREATE ROLE calling_far; GRANT calling_far TO current_user; GRANT USAGE ON SCHEMA calling_far TO calling_far; GRANT SELECT ON listings TO calling_far
 sluice: SET ROLE calling_far; DO $$ BEGIN PERFORM name_of(seller) FROM listings; RAISE 'read'; EXCEPTION WHEN insufficient_privilege THEN END $$; RESET ROLE
+sluice: REVOKE ALL ON listings FROM calling_far; GRANT SELECT ON users TO calling_far
+sluice: SET ROLE calling_far; DO $$ BEGIN PERFORM * FROM board; RAISE 'read'; EXCEPTION WHEN insufficient_privilege THEN END $$; RESET ROLE
+sluice: GRANT SELECT ON board TO calling_far; SET ROLE calling_far
+SELECT * FROM board
+sluice: RESET ROLE
 DROP SCHEMA calling_far CASCADE
