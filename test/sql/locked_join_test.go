@@ -92,7 +92,7 @@ func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {
 	dsn := plainpg.Start(t)
 	type side struct{ locker, holder, watcher client }
 	var sides []side
-	for _, dial := range []func() client{clusterShop(t, "locked_joins"), shop(t, "locked_joins", func() client { return client{testcluster.Dial(t, dsn)} })} {
+	for _, dial := range []func() client{clusterShop(t, "joined_locks"), shop(t, "joined_locks", func() client { return client{testcluster.Dial(t, dsn)} })} {
 		sides = append(sides, side{dial(), dial(), dial()})
 	}
 	for _, c := range []struct{ query, held string }{
