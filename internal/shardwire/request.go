@@ -221,7 +221,7 @@ const (
 	Crowding
 	// Large marks a result that is likely to be large. Gateways admit those apart, and shards ignore it.
 	Large
-	// Pressed marks an attempt that has made many round trips. Such are the slowest, so epochs are cut short for them.
+	// Pressed marks an attempt for which epochs are cut short: it has made many round trips, or holds a hot row.
 	Pressed
 	// Confirm asks, in place of statements, whether the branch's backend still has its transaction.
 	Confirm

@@ -169,6 +169,8 @@ type try struct {
 	flags shardwire.Flags
 	// trips counts the Runs.
 	trips int
+	// hot says that it holds a row for which others are likely to wait.
+	hot bool
 	// times are the last that a Run had. Payments take them along, since they may write published tables.
 	times shardwire.Times
 

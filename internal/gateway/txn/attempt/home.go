@@ -35,9 +35,14 @@ func (s *Stream) outranks(other *Stream) bool {
 	return s.adds && (!other.adds || s.Shard > other.Shard)
 }
 
+// pressingHeat is that of a row which is taken several times a second. Only its own shard sees the
+// queue, and the row is held through the other shards' epochs too. See journal/hot-rows-held.md.
+const pressingHeat = 2
+
 func (a *Attempt) noteHeat(c *Call, done *shardwire.Done) {
 	if done.Failure == shardwire.None {
 		c.stream.heat = max(c.stream.heat, done.Heat)
+		a.hot = a.hot || done.Heat >= pressingHeat
 		a.env.HotRows().Learn(c.request.Statements, done)
 	}
 }

@@ -50,3 +50,31 @@ func TestTheHottestDeclaredRowIsHeldForNoRoundTrip(t *testing.T) {
 	s.succeed(1)
 	s.expect("1: turns[100663296]", "tick", "1: late [update] prepare", "0: late [update] commit")
 }
+
+func TestAHotRowsHolderWaitsForNoLongEpochOnOtherShards(t *testing.T) {
+	for heat, want := range map[shardwire.Heat]bool{pressingHeat - 1: false, pressingHeat: true} {
+		s := newScript(t, ReadCommitted)
+		expect := func(shard int, then shardwire.Then, want bool) {
+			t.Helper()
+			if r := s.waiting(shard).request; r.Then != then || r.Flags.Has(shardwire.Pressed) != want {
+				t.Errorf("at heat %d, shard %d got %q with flags %b", heat, shard, describe(r), r.Flags)
+			}
+		}
+		s.ran(update(0, 5))
+		s.batch(update(1, 6))
+		s.answer(1, shardwire.Done{Hottest: 6, Heat: heat})
+		s.Commit()
+		s.ticked(11)
+		expect(0, shardwire.Prepare, want)
+		s.succeed(0)
+		s.succeed(1)
+
+		// A pipeline learns of the row from its participant's vote.
+		s.Begin(&s.given)
+		s.pipeline(update(0, 5), update(1, 6))
+		s.ticked(12)
+		expect(1, shardwire.Prepare, false)
+		s.answer(1, shardwire.Done{Hottest: 6, Heat: heat})
+		expect(0, shardwire.Commit, want)
+	}
+}
