@@ -31,6 +31,7 @@ type Manager struct {
 	habits  *habits
 	hotRows debt.HotRows
 	proofs  *proof.Keeper
+	convoys convoys
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64

@@ -29,7 +29,11 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	if len(b.Statements) == 0 {
 		return r, nil
 	}
+	t.mu.Lock()
+	t.chain.extend(time.Since(epoch))
+	t.mu.Unlock()
 	// Each wait comes while the attempt holds the least.
+	t.awaitConvoy(&r.core.Batch)
 	err := t.link(&r.core.Batch)
 	if err == nil {
 		err = t.makeWayFor(&r.core.Batch)
@@ -47,7 +51,6 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 		return nil, t.fail(err)
 	}
 	err = t.do(func() error {
-		t.chain.extend(time.Since(epoch))
 		r.core.Alone = len(t.active) == 0
 		return t.core.Send(&r.core)
 	})

@@ -184,7 +184,7 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
 	r.conduct.Answered(m.report(r.stream.Shard, c, &done))
-	m.paceBeats(done.Strain)
+	m.pace(done.Strain)
 	r.txn.path.Trip(r.stream.Shard, c.SentAt, time.Since(epoch), &done.Stay)
 	r.txn.large = r.txn.large || c.Large()
 	deliver(c, copyRows(done.Rows))
