@@ -255,6 +255,8 @@ const (
 	// Dated says that the Request is Datable, and that its Beat was asked for after the attempt's first query.
 	// The attempt has then nothing more to prove of an answer which is that of the state at the Beat.
 	Dated
+	// Patient says that the client has paused a few batches ago, and so is not held back by a longer epoch.
+	Patient
 )
 
 // Has reports whether any of the given flags is set.

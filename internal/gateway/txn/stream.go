@@ -123,6 +123,9 @@ type receiver struct {
 func (r *receiver) Send(m link.Message) {
 	if request, asks := m.(*shardwire.Request); asks {
 		r.conduct.Asked(shards.Now())
+		if request.Flags &^= shardwire.Patient; r.txn.chain.bearsLongEpochs() {
+			request.Flags |= shardwire.Patient
+		}
 		if request.Then < shardwire.Prepare && !request.Flags.Has(shardwire.Dated) {
 			r.txn.hurryBeat()
 		}

@@ -21,7 +21,8 @@ const (
 var epochResource = waits.Resource{Kind: waits.Epoch}
 
 type epochs struct {
-	length time.Duration
+	// length is the longest that a Patient Request waits for one, and brisk the longest that any other does.
+	length, brisk time.Duration
 	// opened is when the last one began, and due when the next will, or zero.
 	opened, due time.Duration
 	// serial numbers them, and flying counts the last one's Jobs that have not ended.
@@ -33,14 +34,23 @@ type epochs struct {
 	timer Branch
 }
 
-// Pace sets the length of an epoch. With zero, everything is flushed at once.
-func (c *Core) Pace(length time.Duration) { c.epochs.length = length }
+// Pace sets the length of an epoch, and of one for which only Patient Requests wait. With zeros, everything is flushed at once.
+func (c *Core) Pace(length, patient time.Duration) { c.epochs.brisk, c.epochs.length = length, patient }
 
 func (c *Core) paced() bool { return c.epochs.length > 0 && c.branches >= epochCompany }
 
 // flushIsNear reports whether a home's commit should leave its flush to the next epoch. If that may
 // begin now the commit opens it, since a flush by itself would cost another transaction on another backend.
-func (c *Core) flushIsNear() bool { return c.paced() && c.now < c.epochs.opened+c.epochs.length }
+func (c *Core) flushIsNear(b *Branch) bool {
+	return c.paced() && c.now < c.epochs.opened+c.epochFor(b)
+}
+
+func (c *Core) epochFor(b *Branch) time.Duration {
+	if b.Request != nil && b.Request.Flags.Has(shardwire.Patient) {
+		return c.epochs.length
+	}
+	return c.epochs.brisk
+}
 
 func (j *Job) flushes() bool {
 	return j.End == Prepare || j.End == CommitPrepared || j.End == Commit && !j.Unflushed
@@ -53,10 +63,17 @@ func (c *Core) board(b *Branch) bool {
 	}
 	c.join(b, epochResource)
 	c.planEpoch(c.epochs.length)
+	c.suitEpoch(b)
+	return true
+}
+
+// suitEpoch brings the next epoch forward as far as b needs, which waits for it.
+func (c *Core) suitEpoch(b *Branch) {
 	if c.pressed(b) {
 		c.hurry()
+	} else if c.epochs.due != 0 {
+		c.planEpoch(c.epochFor(b))
 	}
-	return true
 }
 
 // pressed reports whether b should not wait long for an epoch: others wait for its rows, or its client has waited long.
@@ -67,7 +84,7 @@ func (c *Core) pressed(b *Branch) bool {
 // hurry brings the next epoch forward, if anything waits for it.
 func (c *Core) hurry() {
 	if c.epochs.due != 0 {
-		c.planEpoch(min(c.epochs.length, hurriedEpoch))
+		c.planEpoch(min(c.epochs.brisk, hurriedEpoch))
 	}
 }
 

@@ -13,7 +13,7 @@ const epoch = 5 * time.Millisecond
 // busyRig has company enough for epochs, one of which has just begun.
 func busyRig(t *testing.T) *rig {
 	r := newRig(t, 64)
-	r.core.Pace(epoch)
+	r.core.Pace(epoch, epoch)
 	for key := range uint64(epochCompany) {
 		r.client().send(shardwire.Request{}, update(100+key)).run()
 	}
@@ -73,7 +73,7 @@ func TestARowThatOthersWaitForHurriesTheEpoch(t *testing.T) {
 
 func TestALoneClientWaitsForNoEpoch(t *testing.T) {
 	r := newRig(t, 64)
-	r.core.Pace(epoch)
+	r.core.Pace(epoch, epoch)
 	for key := range uint64(3) {
 		if c := r.client().send(committing, update(key)).run(); c.Job.Unflushed {
 			t.Error("its commit was left to an epoch")
@@ -100,4 +100,33 @@ func TestACommitAfterAPauseOpensTheEpochAndFlushesForIt(t *testing.T) {
 		t.Fatalf("its commit runs: %v, and leaves the flush to another: %v", first.running, first.Job.Unflushed)
 	}
 	r.commitUnflushed(2)
+}
+
+func TestOnlyPatientRequestsWaitForALongEpoch(t *testing.T) {
+	patient := func(request shardwire.Request) shardwire.Request {
+		request.Flags |= shardwire.Patient
+		return request
+	}
+	r := busyRig(t)
+	r.core.Pace(epoch, 2*epoch)
+	first := r.client().send(patient(preparing), update(1))
+	if r.pass(epoch); first.running {
+		t.Fatal("a patient prepare has opened a short epoch")
+	}
+	home := r.client().send(patient(committing), update(2))
+	if home.finishJob(); !home.Job.Unflushed {
+		t.Fatal("a patient commit has flushed before a long epoch is over")
+	}
+	home.finishJob()
+	if r.pass(epoch); !first.running {
+		t.Fatal("a patient prepare waits for longer than a long epoch")
+	}
+
+	r = busyRig(t)
+	r.core.Pace(epoch, 2*epoch)
+	first = r.client().send(patient(preparing), update(1))
+	r.commitUnflushed(2)
+	if r.pass(epoch); !first.running {
+		t.Error("a commit that is not patient waits for a long epoch")
+	}
 }

@@ -12,10 +12,13 @@ const (
 	// Epochs begin when less than roomy of the machine is idle, and are longest at tight.
 	roomy = 0.4
 	tight = 0.05
+	// A client that is in no hurry loses no throughput by waiting, so its epochs grow that much faster.
+	patientFactor = 3
 )
 
-// epochLength returns the length that suits the latest load.
-func epochLength() time.Duration {
+// epochLengths returns those that suit the latest load.
+func epochLengths() (length, patient time.Duration) {
 	share := (roomy - cores.Latest().Spare) / (roomy - tight)
-	return time.Duration(float64(longestEpoch) * min(max(share, 0), 1))
+	length = time.Duration(float64(longestEpoch) * min(max(share, 0), 1))
+	return length, min(patientFactor*length, longestEpoch)
 }
