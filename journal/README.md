@@ -26,6 +26,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
 | | [ten-minutes](ten-minutes.md) | Why did ten minutes with two kills miss the p99, with cores idle? |
 | | [queues](queues.md) | Who should go first when a checkout waits in dozens of queues, and a browse in two? |
+| | [patience](patience.md) | Whose time can be spent on larger batches, and whose must be saved? |
+| | [huge-pages](huge-pages.md) | Can the shared buffers have huge pages that nobody has reserved? |
 | | [cheaper-statements](cheaper-statements.md) | Is there a sure gain left in any process? |
 | | [failover](failover.md) | How is a primary replaced in a second, with one disk in doubt? |
 | | [floor](floor.md) | How does a restarted member prove that its disk is whole? |

@@ -46,4 +46,6 @@ The main job on 8 shards of 3 and ten cores of a quiet machine, at scale 0.04. C
 
 That is less than the prototype's third. A busy shard takes about as long as a beat, which is then mostly hidden behind the request. And a fifth of the sessions are at `READ COMMITTED`.
 
+**It stays.** [Later turns](patience.md#each-lever-by-itself), about 105 of each at 15,000 a second, had the widest checkouts at 38 ms with it and 47 without, and a turn's p99 at 52 and 62.
+
 Longer gaps between the remaining beats did not pay. At 5 ms the meta nodes saved 2 µs a statement, and the checkouts' p99 rose from 42 to 47 ms.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A statement costs the gateway about 100 µs and the primary's node about 120. In a skeleton, with the same sockets and goroutines, both cost about 60. The difference is our general code, so the plan was to compile each cached plan's route and request once, and run them without maps or allocations. The budgets were 60 and 75 µs. **Both are missed, and the short path is not in the product.** Letting reads leave together gained more in a trial, but has yet to win in its finished form.
+A statement costs the gateway about 100 µs and the primary's node about 120. In a skeleton, with the same sockets and goroutines, both cost about 60. The difference is our general code, so the plan was to compile each cached plan's route and request once, and run them without maps or allocations. The budgets were 60 and 75 µs. **Both are missed, and the short path is not in the product.** Letting reads leave together gained more.
 
 ## Where the time is
 
@@ -44,9 +44,11 @@ The variants of [one build](variants/short-path-turns.patch) took turns of 0.4 s
 
 I had added up 5% for each from the profile. Probably a miss that is taken out moves to whoever next touches that memory. The simple parts were kept: fewer allocations (by the profile, about one for a statement in the gateway and two in the node), one copy of each prepared text for all backends, and no signal to a session for its own steps. They were not timed apart.
 
-## Convoys: built, and not kept
+## Convoys
 
-[The patch](variants/convoys.patch) is the best row above in a finished form, with its tests. While the gateway or any shard is short of processors, reads wait for the next multiple of 4 ms on the wall clock. All gateways' reads then reach a shard together, and share a beat, a write, and the waking of a node and a backend. [Earlier trials](queues.md) waited 2 ms, which at one read a millisecond on each link gathers little.
+*They have since [won on ten cores](patience.md), and are in the product.*
+
+The patch was the best row above in a finished form, with its tests. While the gateway or any shard is short of processors, reads wait for the next multiple of 4 ms on the wall clock. All gateways' reads then reach a shard together, and share a beat, a write, and the waking of a node and a backend. [Earlier trials](queues.md) waited 2 ms, which at one read a millisecond on each link gathers little.
 
 A read waits only if its transaction has not written, its session is patient as for beats, and the gateway has 1,000 such reads a second. The trial held the finished Request back, which would let a Cancel overtake it. The patch has the session wait instead, before admission.
 

@@ -33,6 +33,9 @@ type session struct {
 // transact runs a transaction, with its silent retries, and returns what the client is told.
 func (s *session) transact(txn *transaction) error {
 	begun := attempt.Options{ID: txn.id, Level: txn.level, Serializable: txn.serializable, PrefersReadCommitted: txn.prefersCommitted, Role: "app", LockTimeout: txn.lockTimeout}
+	if txn.id.Session%2 == 1 {
+		begun.Flags = shardwire.Patient
+	}
 	s.exposed, s.canceled, s.answers = false, false, map[*attempt.Call][]*result{}
 	s.replayFrom = 0
 	s.core.Begin(&begun)

@@ -10,7 +10,7 @@ import (
 )
 
 // While processors are short, reads that hold nothing and whose clients are in no hurry leave together. They then
-// share a beat, a write on each link, and the waking of a node and a backend. See journal/short-path.md.
+// share a beat, a write on each link, and the waking of a node and a backend. See journal/patience.md.
 const (
 	convoyEvery = 4 * time.Millisecond
 	// Convoys run during a period if the one before had strain, and enough reads for leastConvoy in each.

@@ -12,7 +12,7 @@ const (
 	// Epochs begin when less than roomy of the machine is idle, and are longest at tight.
 	roomy = 0.4
 	tight = 0.05
-	// A client that is in no hurry loses no throughput by waiting, so its epochs grow that much faster.
+	// A client that is in no hurry loses no throughput by waiting, so its epochs grow that much faster. See journal/patience.md.
 	patientFactor = 3
 )
 

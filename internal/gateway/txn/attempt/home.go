@@ -36,7 +36,7 @@ func (s *Stream) outranks(other *Stream) bool {
 }
 
 // pressingHeat is that of a row which is taken several times a second. Only its own shard sees the
-// queue, and the row is held through the other shards' epochs too. See journal/hot-rows-held.md.
+// queue, and the row is held through the other shards' epochs too. See journal/hot-rows.md.
 const pressingHeat = 2
 
 func (a *Attempt) noteHeat(c *Call, done *shardwire.Done) {
