@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ var (
 	replicas  = flag.Int("replicas", 3, "the members of a shard")
 	buffers   = flag.String("buffers", "256MB", "each member's shared buffers")
 	clients   = flag.Int("clients", 1, "how many sessions read and write by key meanwhile, each 100 times a second")
+	withWAL   = flag.Bool("wal", false, "change every tenth row between the base backup and the restore")
 	keepLogs  = flag.String("logs", "", "a new directory into which to copy the nodes' logs")
 )
 
@@ -70,16 +72,23 @@ func TestOperations(t *testing.T) {
 
 func (s *shard) load(t *testing.T) {
 	began, db, direct := time.Now(), s.Session(t, 0), testcluster.Dial(t, s.SocketDSN(s.Primary(t, 0)))
-	db.RunEach(`CREATE TABLE orders (account bigint, id bigint, placed timestamptz NOT NULL, amount int NOT NULL, note text, PRIMARY KEY (account, id))`,
-		"CREATE INDEX ON orders (placed)", "SELECT create_distributed_table('orders', 'account')")
+	db.RunEach("CREATE TABLE orders (account bigint NOT NULL, id bigint NOT NULL, placed timestamptz NOT NULL, amount int NOT NULL, note text)",
+		"SELECT create_distributed_table('orders', 'account')")
 	// With one shard and no client yet, the rows and tables may go straight to its PostgreSQL, which is quicker.
-	direct.Run("SET ROLE sluice")
-	const batch = 200_000
-	for first := 0; first < s.rows; first += batch {
-		direct.Run(`INSERT INTO public.orders SELECT n / %d, n, timestamptz '2027-01-01 UTC' + n * interval '1 second', 0,
-			md5(n::text) || md5((n / 7)::text) || repeat('to be collected ', 4) FROM generate_series(%d, %d) n`, rowsOfAccount, first, min(first+batch, s.rows)-1)
+	const loaders, batch = 3, 200_000
+	var loading sync.WaitGroup
+	for i := range loaders {
+		loader := testcluster.Dial(t, s.SocketDSN(s.Primary(t, 0)))
+		loading.Go(func() {
+			for first := i * batch; first < s.rows; first += loaders * batch {
+				loader.Run(`INSERT INTO public.orders SELECT n / %d, n, timestamptz '2027-01-01 UTC' + n * interval '1 second', 0,
+					md5(n::text) || md5((n / 7)::text) || repeat('to be collected ', 4) FROM generate_series(%d, %d) n`, rowsOfAccount, first, min(first+batch, s.rows)-1)
+			}
+		})
 	}
-	direct.Run("RESET ROLE; SET session_replication_role = replica; SET ROLE sluice")
+	loading.Wait()
+	wait(db, "ALTER TABLE orders ADD PRIMARY KEY (account, id); CREATE INDEX ON orders (placed)")
+	direct.Run("SET session_replication_role = replica; SET ROLE sluice")
 	for n := range *tables {
 		direct.Run("CREATE TABLE public.small%d (id bigint PRIMARY KEY, note text); INSERT INTO public.small%[1]d VALUES (1, 'one')", n)
 	}
@@ -174,15 +183,24 @@ func (s *shard) archive(t *testing.T) {
 	archive := filepath.Join(t.TempDir(), "archive")
 	s.restartWith(t, "--archive="+archive)
 	began, load := time.Now(), s.beginLoad(t)
-	await(func() bool {
-		progress := s.Status(t.Context()).Archive
-		return progress != nil && !progress.Latest.IsZero()
-	})
+	s.awaitPoint(t)
 	t.Logf("base backup: %.1f s; %s", since(began), load.end())
+	if *withWAL {
+		wait(s.Session(t, 0), "UPDATE orders SET amount = amount + 1 WHERE id % 10 = 0")
+		s.awaitPoint(t)
+	}
 	testcluster.Check(t, s.Down())
 	s.restore(t, archive)
 	s.restartWith(t, "--archive=")
 	s.awaitWhole(t)
+}
+
+func (s *shard) awaitPoint(t *testing.T) {
+	began := time.Now()
+	await(func() bool {
+		progress := s.Status(t.Context()).Archive
+		return progress != nil && progress.Latest.After(began)
+	})
 }
 
 func (s *shard) restartWith(t *testing.T, flag string) {
@@ -202,6 +220,7 @@ func (s *shard) restore(t *testing.T, archive string) {
 	dir := filepath.Join(s.Dir, "restored")
 	defer func() {
 		testcluster.Check(t, s.command(context.WithoutCancel(t.Context()), "down", "--dir", dir).Run())
+		testcluster.Check(t, os.Rename(filepath.Join(dir, "logs"), filepath.Join(s.Dir, "logs", "restored")))
 		testcluster.Check(t, os.RemoveAll(dir))
 	}()
 	began := time.Now()
