@@ -14,7 +14,7 @@ Keys are hashed, so every page has rows of both halves. Each of the six members 
 | --- | --- |
 | A disk of 1 GB/s | 21 min |
 | A link of 10 Gbit/s | 12 min |
-| Replay, which is one process: about 5 s for 1.6 GB on a quiet core | 21 min |
+| Replay, which is one process: 2.6 s for this heap | 21 min |
 
 Only a design that writes no page twice could do better, and unmodified PostgreSQL has none.
 
@@ -22,7 +22,7 @@ Only a design that writes no page twice could do better, and unmodified PostgreS
 | --- | --- |
 | Filter the pages as the child copies them | Replay of the parent's later WAL would miss the rows, or bring them back in images. The parent gains nothing. |
 | Rewrite each table with only its own rows | It logs about 0.6 of that, and needs no vacuum. But it needs a lock for hours or an applier, and room for the copy. |
-| Compress the deletion's images | It would halve the WAL. Only `pglz` is sure to be in every member's build, and in that of a later restore, and it costs more than it saves. The operator's `wal_compression` applies. |
+| Compress the deletion's images | Only `pglz` is sure to be in every member's build, and in that of a later restore, and that is slow. Not tried. The operator's `wal_compression` applies. |
 
 ## Where the time went
 
@@ -37,7 +37,7 @@ The deletion took 69 s, and the whole split 213 s of processor time.
 | The three copies | 14 | 12 | |
 | The deletes themselves | 4 | 3 | |
 
-The deletion then took 24 s. What is left is copying memory: each byte of WAL is read or written nine times on the way to two standbys. My guess had been the guard, which was a sixth.
+The rows are rough sums from one profile each. The deletion then took 24 s, and the whole split 33 s where it took 78, with 90 s of processor time. **That is 2.4 times as fast, and the target was five.** The cores were full throughout, mostly of copying memory, so more cores should gain more than they did for the old second pass, which was one backend. My guess had been the guard, which was a sixth.
 
 **No user's code runs**, as [before](bugs/deletion-never-ends.md), so the pieces now run as the superuser. The owner's role had been a second line of defence, and cost an eighth of all.
 
@@ -68,3 +68,18 @@ The halves list their unfinished tables in `sluice.unswept`, and take the smalle
 The price is that a transaction can now get locks first, and meet a statement that must wait afterwards. That gets 40001.
 
 DDL used to clear the gateways' list of halves, since it had waited. The first DDL that did not wait thus made all later scans wait, and would have left the deletion without its ranges.
+
+## Giving way
+
+While a primary runs 300 transactions a second, or a standby's WAL grows steadily, a node's bulk work gets half the time of one worker, or an eighth if under a quarter of the machine is idle. That covers the deletion, the sending of a copy, the reading that vouches for it, and a base backup. It goes by the clock, so the disk and the link get the same rests. The deletion then also uses pieces of 32 pages, since commits queue behind each one's WAL. A lower priority [would not help](background-work.md#weights-do-not-help).
+
+The shares are guesses. A test checks the arithmetic, and no run has shown what clients gain.
+
+## What is left
+
+1. **Measure.** Nothing above 1.2 GB has been run, and the manual has no table. On a quiet machine, run `test/large` with `-megabytes 2000` and `-megabytes 20000`, and with `-tables 5000 -clients 8` on a disk. 20 GB needs 140 GB with three members, or 50 with `-replicas 1`. `-clients 20` makes the work give way, and `-wal` gives the restore much WAL. `SLUICE_TEST_PROGRAM` names an older build to compare with.
+2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables. [A patch](variants/bulk-work-untested.patch) has this and the next two. It compiles. Run `internal/shard/postgres`, `test/failover`, `test/backup` and `test/split` with it, on ext4 too.
+3. **A restore with much WAL onto one machine** still replays it three times. The patch has the other members copy the first, with a test that has never run.
+4. **A table with a partial or expression index is swept by one backend at a time.** The patch lifts that for indexes that call only PostgreSQL's own functions.
+5. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
+6. Autovacuum then reads and writes both halves again, which no figure here includes.

@@ -34,12 +34,12 @@ Such a page was written after its record, and so after the last commit that the 
 
 That rests on one clock. A primary therefore notes its boot, its wall clock's distance from the boot's, and the position since which that has held. All files are read as before after a reboot, after a step of the clock, if the file system has another clock or a coarse one, and if the first recovery is cut short.
 
-**So it still grows with the data after a reboot,** and with a thousand evictions a second it reads some 40 files of 1 GB. The other two members serve meanwhile.
+**So it still grows with the data after a reboot,** and with a thousand evictions a second it reads some 40 files of 1 GB. The other two members serve meanwhile. Tests show which files are read, and the gain has not been timed.
 
 | Idea | Finding |
 | --- | --- |
 | Read only the pages that the bounds name | The pages in question are those of records that are gone. |
-| Go by the mark that a primary writes twice a second | Half a second of evictions touches most files. A commit's time is a hundred times as near, and costs nothing. |
+| Go by the mark that a primary writes twice a second | Half a second of evictions touches most files. A commit's time is ten times as near, and costs nothing. |
 | Have the guard note the highest position of any page that is written, and sync that first | Exact, and sound after a reboot. But every page's write would be intercepted. Not built. |
 | Follow at once, and search beside that | A page is ahead only if its bound lies before the last checkpoint, and its position after the old end. The guard and the scrub could test that until a round has ended, which takes a day at 500 GB, through further failovers. An image for a hint raises a page and gives no bound, so those would have to be stored too. Not built. |
 
@@ -57,8 +57,8 @@ A standby whose data is larger than its buffers now asks its primary each minute
 | `pg_prewarm` into the standby's buffers | Replay pushes them out again. From the kernel's cache a miss costs microseconds. |
 | `POSIX_FADV_WILLNEED` | It floods the disk, and does not renew a page that is already there. |
 
-The list comes from the library of `pg_buffercache`. Without that a standby warns once, and stays cold.
+The list comes from the library of `pg_buffercache`. Without that a standby warns once, and stays cold. No failover has been timed with this.
 
 ## Many tables
 
-5,000 tables with a key and a text column are 20,000 to 30,000 files. A start looks at each about eight times, and took 1.9 s of a crowded processor on each member before it could stand for election. Taking the inventory asked for each file twice, and two other walks opened each directory on a file's path. Those now take one system call for a file.
+5,000 tables with a key and a text column are 20,000 to 30,000 files. A start looks at each about eight times, and took 1.9 s of a crowded processor on each member before it could stand for election. Taking the inventory asked for each file twice, and two other walks opened each directory on a file's path. Those now take one system call for a file, which has not been timed. On a disk, [syncs matter more](bulk-work.md#what-is-left).
