@@ -46,3 +46,65 @@ A lone thread now also yields after a reply, if its caller has just called befor
 Four bytes told whether the WAL had grown. But the WAL writer stops at a page's end, mostly inside a record. Each call then took the tracker's lock alone, and read that piece again: at nearly every call of an index build, and at many of a `COPY`. Any read beside a bulk write paid that too. Now eight more bytes tell whether the page that the record needs is there.
 
 The first idea was to remember where the last scan had stopped. A scan beside a write can see a recycled segment's bytes as a length, and would then have waited for a page that no record needs. Looking at the record's last page is wrong too, since one that a crash has cut off never gets it.
+
+## What it gains
+
+**No aim is shown to be met, and a scan's is missed.** All runs had three cores of a crowded virtual machine, Intel Xeon at 2.8 GHz, with PostgreSQL 15 and one shard of one. The client shared those cores. Runs of one build differ by a fifth, so trust only the ratios. The work is that of [large.sh](page-guard/large.sh) and [disk.sh](page-guard/disk.sh), with 32 MB of buffers. "After" lacks the change for half a record, which was not timed.
+
+| Median and range, in turns | Before | After | No guard |
+| --- | --- | --- | --- |
+| Reads by key a second, 32 sessions, five runs | 9,769; 9,244 to 10,957 | 11,618; 9,736 to 12,161 | 14,902; 11,575 to 16,465 |
+| A lone scan of 615 MB, s | 1.82; 1.76 to 2.05 | 1.83; 1.46 to 2.10 | 0.80; 0.69 to 0.99 |
+| A scan by three | 0.99; 0.81 to 1.40 | 0.85; 0.80 to 1.18 | 0.42; 0.31 to 0.52 |
+| `COPY` of 205 MB, three runs | 2.5; 1.9 to 2.5 | 2.8; 2.2 to 2.9 | 1.8; 1.7 to 1.8 |
+| Its vacuum | 1.8; 1.6 to 2.0 | 1.9; 1.8 to 2.3 | 1.4; 1.2 to 1.5 |
+| Its index | 1.6; 1.5 to 1.6 | 1.7; 1.6 to 1.8 | 0.9; 0.9 |
+
+The last three went straight to PostgreSQL when unguarded. They were a little slower after, which is unexplained.
+
+Turns alone were switched on and off in one process, twenty times each. Eight sessions of 100 keys made about 525 statements a second for 440. Unguarded they make 1,100 to 1,200.
+
+| Reads a second from the disk, single runs | 32 sessions | 128 sessions |
+| --- | --- | --- |
+| With turns, and lanes as before | 1,926 | 4,121 |
+| With lanes that see the guard | 4,839 | 4,865; 5,851 |
+| No guard, and lanes as before | 6,165 | 5,887 |
+| No guard, and even batches | 6,133 | 8,157 |
+| PostgreSQL alone | 21,782; 19,831 | 11,359; 8,820 |
+
+So 128 sessions reach about half of PostgreSQL's rate here, but only since that falls on three cores. A fifth to a third of the cores were still idle.
+
+The main job had 2 shards of 3 on those cores, at scale 0.016, with the files in memory. Before the change, its closed loop made 4,283 statements a second inside the buffers and 4,232 with 16 MB of them. In later turns with 16 MB, the old build made 3,921 and 2,934, and the new 3,687 and 3,121. No open loop held its p99 there, not even inside the buffers.
+
+### The floor
+
+A call in a lone scan takes the guard 10 µs, and the backend about 3 more. In `floor.c`, which verifies no checksum, both together take 5.5 to 7, of which 3.5 to 4 are the two switches.
+
+| The guard's share of a call | |
+| --- | --- |
+| Waiting, taking the call and replying | 41% |
+| Reading the page | 23% |
+| Finding the caller's file | 21% |
+| The checksum, the bound and the look at the WAL | 13% |
+
+These are in [a patch](variants/guard-switches.patch). Each is the median of five scans, switched in one process, where the product took 1.73 s.
+
+| Tried | s | Why not |
+| --- | --- | --- |
+| `kcmp` in place of `statx` (`k`) | 1.71, and 1.44 at best for 1.52 | Containers forbid it, so both would stay. |
+| That, and one verdict for 16 pages that lasts 0.5 ms (`rk`) | 1.60 | Such runs alone gained nothing in another series, since the copy is what costs. They widen the moment between check and read. |
+| Threads that preempt (`n`), or have slices of 0.1 or 10 ms (`s`, `l`) | 1.78; 1.78; 1.77 | No gain. Nor did the first two shorten a read's wait in the main job. |
+| A lone thread that never yields (`Y`) | 1.92 | |
+
+## At 500 GB
+
+We filled a set of bounds with one relation of 500 GB and 20,000 small ones. The first takes 623 MB, and the others 18 MB. The manual allows twice that, for garbage. No real node was measured at that size.
+
+Reads there wait 10 to 14 ms for each saving once all pages have changed, and 18 to 20 ms for a vacuum that cuts off one page. Both go through a map with an entry for each 63 pages.
+
+## Not done
+
+- Nothing here ran on an idle machine, nor on AMD, where a call took 30 µs. Run `large.sh`, `disk.sh` and `floor.c` there first, and then the main job with small buffers beside the usual one. `disk.sh` was put together from the scripts of these runs, and has not run itself.
+- Twelve checks for one read from the disk is a guess. The patch has 6 and 24 (`c`, `d`), and none (`C`), but their runs were spoilt by the host.
+- With all cores busy, a guarded read in the main job waited 0.3 to 0.5 ms, since it passes the run queue twice. That is the likeliest cost to a p99.
+- At 500 GB a start reads its bounds for 3 to 4 s, and one frame of a saving after a change of every page still takes 14 ms. A page of a visibility map takes 0.3 ms to judge, at any size from 256 MB on.

@@ -11,6 +11,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [hot-seller](hot-seller.patch), a load and no design | 0371d70b | [additive](../additive.md), [backlogs](../backlogs.md) |
 | [wait-for-all-commits](wait-for-all-commits.patch), [wait-for-own-keys-only](wait-for-own-keys-only.patch), [marks-on-own-connection](marks-on-own-connection.patch) | da2364b | [snapshots](../snapshots.md) |
 | [guard-stays-on-the-backends-core](guard-stays-on-the-backends-core.patch) | b84a89f | [page-guard](../page-guard.md) |
+| [guard-switches](guard-switches.patch), with letters in the file that `SLUICE_XX` names; add f6c50e03, or it hangs | edfa4708 | [guard-turns](../guard-turns.md) |
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
 | [far-epochs](far-epochs.patch), four variants in turn | ed59babb | [epochs](../epochs.md#on-a-slow-network) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
