@@ -57,7 +57,7 @@ Leaving it out, which is unsafe, saved 3.7, 7.4 and 7.2%: more than it used to, 
 
 ## On a slow network
 
-*What this section built is kept as [a patch](variants/faster-nodes.patch), and is not in the product.*
+*This came into the product later, beside [patient clients' epochs](patience.md), and has not been measured on separate machines since. It now takes a node's trip to itself off the round trip, so that busy processors do not pass for a slow network.*
 
 On 64 shards of separate machines, four fifths busy, there were 16,300 epochs a second for 18,300 commits. They saved hardly a flush, in order to spare a few milliseconds of transactions that spent 70 on links.
 

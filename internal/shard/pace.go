@@ -39,6 +39,7 @@ func (n *node) watchPace(ctx context.Context) {
 		log := n.leadingLog()
 		if log == nil || len(n.elsewhere()) == 0 {
 			slow = slowness{}
+			n.service.NoteTrip(0)
 			continue
 		}
 		before := committed
@@ -48,6 +49,7 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
+		n.service.NoteTrip(max(own.Network-own.Queueing, 0))
 		if !own.MaybeSlow() || crowdsItself() || log.IsCrowded() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue
