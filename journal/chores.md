@@ -26,7 +26,7 @@ So **a process that runs for milliseconds makes each trip to its neighbour five 
 
 ## In the main job that pair lost
 
-The [real shape](real-shape.md) ran with all nodes in the normal class. Autovacuum, parallel workers, checkpointers, checkups' backends and long statements were at nice 15. A statement cost 611 µs against 600, and 2,370 checkouts were late outside the kills, against 1,796, in one run each. Preempting costs something at every trip, and the busy processes are rare. They were also lowered late: a long statement only after 20 to 30 ms. It needs root to be undone, too.
+The [real shape](real-shape.md) ran with all nodes in the normal class. Autovacuum, parallel workers, checkpointers, checkups' backends and long statements were at nice 15. A statement cost 611 µs against 600, and 2,370 checkouts were late outside the kills, against 1,796, in one run each. Preempting costs something at every trip, and the busy processes are rare. They were also lowered late: a long statement only after 20 to 30 ms. It needs root to be undone, too. [Later turns](real-shape.md#turns) lowered exports from their start, which may gain a little.
 
 ## What was kept
 

@@ -19,7 +19,7 @@ Five shards of three and one gateway on 6 cores of a slow virtual machine, at 7,
 | One thread, kept on one core | 102 to 112 | 70 to 107 | 524 to 560 | 28, 39, 43 |
 | **One thread, on a core that shards may not use** | 104 to 108 | 13 to 15 | 509 to 519 | 25, 43, 49 |
 
-Raising the group's weight, through `/proc/self/autogroup`, does work. Beside a like gateway on the same cluster, with two threads each, it cut the multi-shard p99 from 279 and 696 ms to 109 and 145. But a statement then cost 40% more, since a thread that never waits never finds a batch. It also needs root. It was left out.
+Raising the group's weight, through `/proc/self/autogroup`, does work. Beside a like gateway on the same cluster, with two threads each, it cut the multi-shard p99 from 279 and 696 ms to 109 and 145. But a statement then cost 40% more, since a thread that never waits never finds a batch. It also needs root. It was left out then, and is now [given for several threads](real-shape.md#the-lone-gateway).
 
 ## The design
 

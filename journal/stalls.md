@@ -69,6 +69,8 @@ In the last run the host stole 14 s of the servers' processors, against 0.2 s at
 
 ### What to do next
 
+[Chores](chores.md) and [the real shape](real-shape.md) have what came of these.
+
 1. Keep a pool from growing while its nest's processors are full, and count starts in each burst again. Try it against a cold start and a failover, which [need the growth](fixed-costs.md#the-pool).
 2. Time the three changes singly, in runs of several minutes. In one minute each cause comes only once or twice.
 3. Make a checkup cheaper, or pace it as the scrub is.

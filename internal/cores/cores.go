@@ -48,6 +48,7 @@ var (
 	threads    *threadCount // nil outside a node
 	nested     *nest        // nil unless gathered
 	seated     *seats       // nil outside a gateway
+	weighed    *group       // nil unless a gateway leads its session
 	seatClaims = sync.OnceValue(func() claims { return newSocketClaims("seat") })
 	homeClaims = sync.OnceValue(func() claims { return newSocketClaims("home") })
 )
@@ -78,12 +79,14 @@ func Gather(number int) (scatter func()) {
 	}
 }
 
-// TakeSeats lets the process take seats when it needs them. It must not Gather.
+// TakeSeats lets the process take seats when it needs them, and weigh as much as its threads. It must not Gather.
 func TakeSeats() {
 	mu.Lock()
 	defer mu.Unlock()
 	if threads != nil {
 		seated = &seats{claims: seatClaims()}
+		session, _ := unix.Getsid(0)
+		weighed = groupLedBy(unix.Getpid(), session)
 		place.Store(All)
 	}
 }

@@ -60,7 +60,12 @@ func Share(of *Set, index, shares int) {
 }
 
 // setThreads takes the number of those that are not dedicated. It and dedicatedTime need mu.
-func setThreads(count int) { runtime.GOMAXPROCS(count + len(dedicated) + added) }
+func setThreads(count int) {
+	if weighed != nil {
+		weighed.weigh(count)
+	}
+	runtime.GOMAXPROCS(count + len(dedicated) + added)
+}
 
 func ownThreads() int { return runtime.GOMAXPROCS(0) - len(dedicated) - added }
 

@@ -33,6 +33,8 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [short-path-turns](short-path-turns.patch), with `XP=0,64,1024`; [fewer-maps](fewer-maps.patch) | 6306583a | [short-path](../short-path.md) |
 | [huge-pages](huge-pages.patch) | 79f3dd17 | [huge-pages](../huge-pages.md) |
 | [patience-turns](patience-turns.patch), run by its `turns.sh`, on top of huge-pages | 9cd6f660 | [patience](../patience.md) |
+| [real-shape-runs](real-shape-runs.patch), run by its `explain-stalls` | 9cd6f660 | [real-shape](../real-shape.md) |
+| [real-shape-turns](real-shape-turns.patch), run by its `both` | 44833943 | [real-shape](../real-shape.md) |
 | [node-turns](node-turns.patch) | 84de53f0 | [node-cost](../node-cost.md) |
 | [keep-second-thread](keep-second-thread.patch) | f8b9027b | [ten-minutes](../ten-minutes.md) |
 | [ten-minutes-turns](ten-minutes-turns.patch) | 86e2b0c0 | [ten-minutes](../ten-minutes.md) |
