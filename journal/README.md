@@ -75,6 +75,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [typed-plans](typed-plans.md) | How does the planner tell the executor what to do? |
 | | [merging-and-final-steps](merging-and-final-steps.md) | Which last steps does the gateway do, and which does PostgreSQL? |
 | | [locked-joins](locked-joins.md) | How are the rows of a join locked when they lie on several shards? |
+| | [everyday-sql](everyday-sql.md) | How are ids widened under a key across shards, and `lastval` answered? What do job queues still lack? |
 | | [key-values](key-values.md) | Which types, functions and partitions can a global key have? |
 | | [extensions](extensions.md) | How is an untrusted extension installed, and where may its code run? |
 | | [recursion](recursion.md) | How does a recursive query get only the rows that it reaches? |

@@ -66,8 +66,14 @@ BEGIN
   IF run[3] > 1 THEN
     unused := set_config('sluice_drawn.s' || target::oid::text, (run[1:3] || ARRAY[statement, draws])::text, true);
   END IF;
+  unused := set_config('sluice_drawn.last' || target::oid::text, ARRAY[dummy, run[1]]::text, true);
   RETURN run[1];
 END $$;
+
+-- currval on the shard of the transaction's last draw. It is NULL if the record that fetch_value keeps is not of that draw.
+CREATE FUNCTION sluice.last_drawn(target regclass) RETURNS bigint LANGUAGE sql
+  RETURN CASE WHEN sluice.own_shard() = 0 THEN currval(target) ELSE (SELECT drawn[2]
+    FROM CAST(nullif(current_setting('sluice_drawn.last' || target::oid::text, true), '') AS bigint[]) drawn WHERE drawn[1] = currval(target)) END;
 
 -- nextval on a shard other than 0. An identity brings its own dummy.
 CREATE FUNCTION sluice.next_value(target regclass, dummy bigint) RETURNS bigint LANGUAGE sql

@@ -256,6 +256,9 @@ func (r *Run) clear() {
 // add appends a statement's parts to the batch. It returns false if the statement must start a batch of its own.
 func (r *Run) add(j *job, first bool) (added bool, err error) {
 	s := j.statement
+	if s.Plan.RecallsShared() {
+		return false, plan.ErrRecalls
+	}
 	if q, ok := s.Plan.Statement.(*plan.Query); ok && q.AsksPosition {
 		if _, err := r.env.Host.View(plan.FeedPosition); err != nil { // which is then among the session's values
 			return false, err

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -43,6 +44,8 @@ type analysis struct {
 	clockTexts         []*pg.A_Const
 	effect             shardwire.Effect
 	modifies, asksTime bool
+	// recallsShared says that it cannot run as it is; see ErrRecalls.
+	recallsShared bool
 }
 
 func (s source) analyze(node *pg.Node) (*analysis, error) {
@@ -93,7 +96,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if t.refusal == nil && t.keyed != nil {
 		t.refusal = a.checkKeyCollations()
 	}
-	if t.refusal != nil {
+	if a.recallsShared = errors.Is(t.refusal, ErrRecalls); t.refusal != nil && !a.recallsShared {
 		return nil, t.refusal
 	}
 	if err := a.checkTemporaryInCode(); err != nil {
@@ -145,7 +148,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.textUse, q.TakesCursor = textUse(a.reach.Effects), a.reach.TakesCursor
-	q.AsksPosition = a.reach.Position
+	q.AsksPosition, q.Draw, q.recallsShared = a.reach.Position, a.loneDraw(), a.recallsShared
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {
 		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}

@@ -133,7 +133,7 @@ func (s source) checkCall(n *pg.Node) error {
 	case name == "pg_export_snapshot":
 		return errSharedSnapshot
 	case s.catalog.SharesSequences && (name == "lastval" || name == "currval" && !s.namesPlainSequence(n.GetFuncCall().Args)):
-		return sqlerr.Unsupported("Use INSERT ... RETURNING.", "%s cannot know which shard's sequence gave the last value", name)
+		return ErrRecalls
 	}
 	return nil
 }
@@ -142,22 +142,6 @@ var errSharedSnapshot = sqlerr.Unsupported("Read everything in one transaction; 
 
 // namesPlainSequence reports whether currval's argument is surely a sequence of shard 0 alone.
 func (s source) namesPlainSequence(args []*pg.Node) bool {
-	if len(args) != 1 {
-		return false
-	}
-	arg := args[0]
-	if cast := arg.GetTypeCast(); cast != nil {
-		arg = cast.Arg
-	}
-	if tree.Builtin(arg) != "pg_get_serial_sequence" {
-		r := s.relationNamed(arg)
-		return r != nil && !r.Shared
-	}
-	of := append(slices.Clone(arg.GetFuncCall().Args), nil, nil)
-	table := s.relationNamed(of[0])
-	if table == nil {
-		return false
-	}
-	i := table.ColumnIndex(of[1].GetAConst().GetSval().GetSval())
-	return i >= 0 && !s.drawsShared(&table.Columns[i])
+	r := SequenceOf(s.catalog, s.path, args)
+	return r != nil && !r.Shared
 }

@@ -239,11 +239,6 @@ func (s source) keyedCall(f *catalog.Function, call *pg.FuncCall) keyedCall {
 	return keyedCall{true, confine.KeyOf(f, call), s.catalog.KeyType(f), s.catalog.KeyRow(f) != nil}
 }
 
-func (s source) drawsShared(c *catalog.Column) bool {
-	sequence := s.catalog.RelationByOID(c.Sequence)
-	return sequence != nil && sequence.Shared
-}
-
 // relationNamed returns the relation that a string constant names, or nil.
 func (s source) relationNamed(constant *pg.Node) *catalog.Relation {
 	statements, err := sqltext.Parse("TABLE " + constant.GetAConst().GetSval().GetSval())

@@ -22,12 +22,16 @@ func (k *Keys) Note(cat *catalog.Catalog, p *plan.Plan) {
 		k.Forget()
 	} else if q.Access.Draws() {
 		k.latest, k.isLast = slices.DeleteFunc(k.latest, func(drawn key) bool { return mayUse(cat, q, drawn.sequence) }), false
+		k.Places.outdate(cat, q)
 	}
 	k.recalls = k.recalls || isQuery && q.Access.Sequences.Has(shardwire.Recalls)
 }
 
 // Forget drops the values for currval and lastval.
-func (k *Keys) Forget() { k.latest, k.isLast = k.latest[:0], false }
+func (k *Keys) Forget() {
+	k.latest, k.isLast = k.latest[:0], false
+	k.Places.Forget()
+}
 
 // mayUse reports whether a statement that draws may do so from one sequence.
 func mayUse(cat *catalog.Catalog, q *plan.Query, sequence *catalog.Relation) bool {
@@ -49,21 +53,22 @@ func (k *Keys) Recall(s Session, p *plan.Plan) *plan.Plan {
 	if q, ok := p.Statement.(*plan.Query); !ok || len(k.latest) == 0 || !q.Access.Sequences.Has(shardwire.Recalls) {
 		return p
 	}
-	if recalled := rewritten(s, p, k.spell); recalled != nil {
+	if recalled := rewritten(s, p, func(root *pg.Node) bool { return spell(root, k.valueOf) }); recalled != nil {
 		return recalled
 	}
 	return p
 }
 
-func (k *Keys) spell(root *pg.Node) (changed bool) {
+// spell puts values in place of the calls for which there are any.
+func spell(root *pg.Node, valueOf func(*pg.Node) *pg.Node) (changed bool) {
 	tree.Walk(root, func(n *pg.Node) bool {
 		if target := n.GetResTarget(); target.GetVal() != nil {
-			if name := tree.ColumnName(target); k.spell(target.Val) {
+			if name := tree.ColumnName(target); spell(target.Val, valueOf) {
 				changed, target.Name = true, name
 			}
 			return false
 		}
-		value := k.valueOf(n)
+		value := valueOf(n)
 		if value != nil {
 			changed, n.Node = true, value.Node
 		}
@@ -76,7 +81,7 @@ func (k *Keys) spell(root *pg.Node) (changed bool) {
 func (k *Keys) valueOf(n *pg.Node) *pg.Node {
 	switch name, args := tree.Builtin(n), n.GetFuncCall().GetArgs(); {
 	case name == "lastval" && len(args) == 0 && k.isLast:
-		return tree.Expr(fmt.Sprintf("COALESCE('%d'::pg_catalog.int8)", k.latest[len(k.latest)-1].value)) // a cast could not stand in FROM
+		return constant(k.latest[len(k.latest)-1].value)
 	case name == "currval" && len(args) == 1:
 		var known strings.Builder
 		for _, drawn := range k.latest {

@@ -48,6 +48,8 @@ type Keys struct {
 	// latest has the keys that are still their sequences' currval. If isLast, the final one is lastval too.
 	latest []key
 	isLast bool
+	// Places has the values that shards have drawn.
+	Places Places
 }
 
 type key struct {

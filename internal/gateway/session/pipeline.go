@@ -240,6 +240,10 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 		if i > 0 && (!s.isCurrent(steps[i].portal.statement) || s.followsConstraints(steps[i].portal.statement.plan) || s.needsOwnText(steps[i].portal)) {
 			break
 		}
+		recalls := steps[i].portal.statement.plan.RecallsShared()
+		if recalls && i > 0 { // the draw must have run
+			break
+		}
 		// Notifications from different shards are in the order of their batches.
 		if q, ok := steps[i].portal.statement.plan.Statement.(*plan.Query); ok && q.Notifies {
 			if notifies {
@@ -254,7 +258,11 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 			break
 		}
 		w.batch = append(w.batch, steps[i].portal.work(steps[i].describe))
-		w.batch[i].Plan = s.keys.Recall(s.forKeys(), w.batch[i].Plan)
+		if !recalls {
+			w.batch[i].Plan = s.keys.Recall(s.forKeys(), w.batch[i].Plan)
+		} else if w.batch[i].Plan, err = s.keys.Places.Recall(s.forKeys(), w.batch[i].Plan, s.env.Ask); err != nil {
+			return 0, err
+		}
 	}
 	n := len(w.batch)
 	// A timeout is for each statement, and a reader's rows must not wait on a shard behind a slow one.
@@ -268,7 +276,10 @@ func (s *session) runTogether(steps []step, alone, thenCommit bool) (done int, e
 	if keyed {
 		err = serial.Explain(s.env.Catalog, err)
 	}
-	err = s.endCopy(err)
+	// Like INSERTs in a row may have been numbered on shard 0.
+	if err = s.endCopy(err); err == nil && (n == 1 || w.batch[n-2].Plan != w.batch[n-1].Plan) {
+		s.keys.Places.Drew(s.txn.Attempt(), w.batch[n-1].Plan, s.env.Last)
+	}
 	if err != nil || n == len(steps) {
 		return done, err
 	}

@@ -76,6 +76,7 @@ func (s *session) rollbackTo(name string) error {
 	s.passed.resume()
 	s.returnLocks(sp.lent)
 	s.forgetWrites(sp.writes)
+	s.keys.Places.Forget()
 	s.adopt()
 	s.complete("ROLLBACK")
 	return nil

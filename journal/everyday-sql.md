@@ -1,0 +1,41 @@
+# What else did applications need?
+
+[Locks in joins](locked-joins.md), [extensions](extensions.md) and [the values of global keys](key-values.md) have entries of their own. These are the smaller gaps that real programs met.
+
+## Widening an id under a foreign key
+
+`ALTER COLUMN TYPE` makes the column's foreign keys anew, and each shard then checked them against its own rows. So it was refused. Dropping the key and adding it again took 26 s for 300,000 rows, and held writers up for 15 s.
+
+PostgreSQL does not check a key that was `NOT VALID`. So shards are told that it is, and the gateway checks it afterwards, as for a new one.
+
+Most of those 26 s went into work that a widening does not need. Equal integers are spelled alike in any width, so no reference can break, and the entries of global keys stay right. If a statement only changes integer types, the check is left out, and the table of entries is renamed for the key's new id. A key with an expression is still built anew, since its values may depend on the width.
+
+A key that a `DO` block adds gets `NOT VALID` in the block's text, and is checked when the block has ended. Before, a block with `WHEN OTHERS` could swallow a shard's false violation. A real one is now refused there, since the handler has had no chance.
+
+## `currval` and `lastval`
+
+A shard other than 0 draws a dummy from its copy of the sequence, and fetches the real value. So no backend's `currval` is right, and none knows whether another has drawn since.
+
+| Option | Outcome |
+| --- | --- |
+| Add a hidden `RETURNING` to each insert | It would work across transactions, but every insert would pay, and could no longer be relayed as it is. |
+| Set the copy to the real value | A WAL record for each draw, and it upsets the count by which runs of values are used. |
+| Ask all shards, and take the largest | A rollback to a savepoint loses a shard's record, and an older value would pass for the last. |
+| **Note which shard drew, where that is sure, and ask it** | Built. A draw costs one more `set_config`. |
+
+It is sure for an `INSERT` of one row that runs no code and draws once, which is what ORMs send before they ask. Anything else that may draw forgets the place, and the call is refused. The record holds its dummy, so the shard can tell that it is of the last draw. I nearly missed that like inserts in a pipeline are numbered on shard 0, all but the first.
+
+It does not work after autocommit, since the backend has gone. That needs the node to report its draws.
+
+## Functions of one key, and views
+
+A view that calls such a function for other shards' keys is taken apart, so that its calls can be handed to the gateway. In `FROM` a function stands in that returns the gateway's rows. An `INSERT` that an `INSTEAD OF` trigger does was refused only because the view's tables were counted as written.
+
+## Not built
+
+| Gap | What it needs |
+| --- | --- |
+| Statement triggers that write, and transition tables | One firing after all shards have written, with their rows gathered. That belongs in the queue of what a write sets off. |
+| A trigger that sets the shard key; `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. Moving the row afterwards, as for `UPDATE`, would serve the first. |
+| `UPDATE` through a view that hides the key | A way to pass over a split's strays without naming the key. |
+| `CREATE ROLE` in a block | The block's other code could use `CREATEROLE` before Sluice has checked what it did. |
