@@ -35,6 +35,9 @@ func (k *Keys) Forget() {
 
 // mayUse reports whether a statement that draws may do so from one sequence.
 func mayUse(cat *catalog.Catalog, q *plan.Query, sequence *catalog.Relation) bool {
+	if q.Draw != nil {
+		return q.Draw.Sequence.OID == sequence.OID
+	}
 	text := strings.ToLower(q.Describe)
 	if !q.Access.NoCode() || strings.Contains(text, "nextval") || strings.Contains(text, "setval") || strings.Contains(text, `u&"`) {
 		return true
@@ -67,6 +70,9 @@ func spell(root *pg.Node, valueOf func(*pg.Node) *pg.Node) (changed bool) {
 				changed, target.Name = true, name
 			}
 			return false
+		}
+		if from := n.GetRangeFunction(); from != nil && from.Alias == nil && len(from.Functions) == 1 {
+			from.Alias = &pg.Alias{Aliasname: tree.ColumnName(&pg.ResTarget{Val: from.Functions[0].GetList().Items[0]})}
 		}
 		value := valueOf(n)
 		if value != nil {

@@ -20,7 +20,7 @@ SELECT lastval(), currval('sale_id_seq')
 INSERT INTO line (sale) VALUES (currval('sale_id_seq')) RETURNING *
 INSERT INTO line (sale) VALUES (currval(pg_get_serial_sequence('sale', 'id'))) RETURNING *
 SELECT * FROM lastval(), currval('line_id_seq') l, currval('sale_id_seq') s
-INSERT INTO sale VALUES (100, 2, DEFAULT)
+INSERT INTO sale VALUES (100, 2)
 SELECT buyer FROM sale WHERE id = currval('sale_id_seq')
 INSERT INTO sale VALUES (DEFAULT, 3, 'a'); SELECT lastval()
 INSERT INTO sale (buyer, code) VALUES ($1, 'a') ON CONFLICT (code) DO NOTHING with 4
