@@ -86,7 +86,7 @@ func TestTheFirstSplitForeseesTheStatementsOfCalls(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
 	s := c.Session(t, 0)
 	const define = `CREATE OR REPLACE FUNCTION prune(most int) RETURNS void LANGUAGE plpgsql AS
-		'BEGIN DELETE FROM events WHERE %[1]s IN (SELECT %[1]s FROM events LIMIT most); END'`
+		'BEGIN DELETE FROM events WHERE %[1]s::text IN (SELECT %[1]s::text FROM events LIMIT most); END'`
 	s.Run("CREATE TABLE events (k int); SELECT create_distributed_table('events', 'k'); INSERT INTO events SELECT generate_series(1, 9)")
 	s.Run(define, "ctid")
 	if _, err := trySplit(c, 0); err == nil || !strings.Contains(err.Error(), "in the function prune") {

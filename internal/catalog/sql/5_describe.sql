@@ -185,10 +185,12 @@ BEGIN
     has.computes OR has.checks OR c.relkind = 'p' OR bool_or(attgenerated <> '')
     INTO d, has.computes FROM pg_attribute WHERE attrelid = target;
   -- That of any other partition would change with its siblings, or with its parent's place. An OID would be this shard's.
+  -- Loading a key's expressions would run its owner's code as the superuser.
   IF d -> 'Bounded' = 'true' THEN
     d := d || jsonb_build_object('Bound', (SELECT replace(pg_get_partition_constraintdef(target),
         format('satisfies_hash_partition(%L::oid', inhparent), format('satisfies_hash_partition(%L::regclass::oid', inhparent::regclass))
-      FROM pg_inherits WHERE inhrelid = target AND inhparent = pg_partition_root(target)));
+      FROM pg_inherits JOIN pg_partitioned_table ON partrelid = inhparent
+      WHERE inhrelid = target AND inhparent = pg_partition_root(target) AND partexprs IS NULL));
   END IF;
   IF c.relkind = 'p' THEN
     d := d || jsonb_build_object('HashesEnum', nullif(sluice.hashes_enum(target), false),

@@ -171,7 +171,7 @@ func (a *analysis) prepareUpsert(q *scope.Query) error {
 		return partition.Partitioned || partition.Bounded && partition.Bound == ""
 	}
 	if r.Kind != catalog.Distributed || r.Through != nil || slices.ContainsFunc(a.catalog.Partitions(r), nested) {
-		return refuse(k, "belongs to a view's table, or to a partition of a partition")
+		return refuse(k, "belongs to a view's table, to a partition of a partition, or to one by an expression")
 	}
 	for _, keys := range a.arbiters(q) {
 		k := keys[0].GlobalKey
