@@ -98,9 +98,14 @@ These are in [a patch](variants/guard-switches.patch). Each is the median of fiv
 
 ## At 500 GB
 
-We filled a set of bounds with one relation of 500 GB and 20,000 small ones. The first takes 623 MB, and the others 18 MB. The manual allows twice that, for garbage. No real node was measured at that size.
+We filled a set of bounds with one relation of 500 GB and 20,000 small ones. The first takes 623 MB before it is saved and 543 MB after, and the others 18 MB. The manual allows twice that, for garbage. No real node was measured at that size.
 
-Reads there wait 10 to 14 ms for each saving once all pages have changed, and 18 to 20 ms for a vacuum that cuts off one page. Both go through a map with an entry for each 63 pages.
+| Reads wait for | Before | After |
+| --- | --- | --- |
+| Each saving of 100 changed pages, once all had changed | 10 to 14 ms | 0.02 to 0.05 ms |
+| A vacuum that cuts off one page | 18 to 20 ms | under 0.01 ms |
+
+Both went through a map with an entry for each 63 pages.
 
 ## Not done
 

@@ -142,7 +142,14 @@ func (s *Set) truncate(t *table, kept int) {
 	if kept >= t.reach {
 		return
 	}
-	maps.DeleteFunc(t.chunks, func(number int, _ *chunk) bool { return number*chunkWords >= kept })
+	// Vacuum takes a few pages off a large table, and reads wait meanwhile.
+	if first, end := (kept+chunkWords-1)/chunkWords, (t.reach+chunkWords-1)/chunkWords; end-first < len(t.chunks) {
+		for number := first; number < end; number++ {
+			delete(t.chunks, number)
+		}
+	} else {
+		maps.DeleteFunc(t.chunks, func(number int, _ *chunk) bool { return number >= first })
+	}
 	if c := t.chunks[kept/chunkWords]; c != nil {
 		clear(c.words[kept%chunkWords:])
 	}

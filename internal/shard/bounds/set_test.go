@@ -250,3 +250,22 @@ func TestBuildThatSpansACheckpointMayLoseItsLength(t *testing.T) {
 	expectLoss(t, false, w.JudgeLength(first, 2), "without the build's pages")
 	expectLoss(t, true, w.JudgeLength(first, 1), "without one that went through the buffers")
 }
+
+func TestTruncationForgetsJustThePagesThatGo(t *testing.T) {
+	const pages = 5*chunkWords + 1
+	for _, stride := range []int{1, 2*chunkWords + 1} {
+		for kept := range pages + 1 {
+			w := newWriter()
+			cut := w.table(File{database: 5, relation: 1})
+			for block := pages - 1; block >= 0; block -= stride {
+				w.put(cut, block, 1)
+			}
+			w.truncate(cut, kept)
+			for block := range pages {
+				if want := block < kept && (pages-1-block)%stride == 0; (cut.word(block) != 0) != want {
+					t.Fatalf("with one page in %d, a cut at %d leaves page %d with %d", stride, kept, block, cut.word(block))
+				}
+			}
+		}
+	}
+}

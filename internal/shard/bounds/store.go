@@ -119,6 +119,8 @@ func (s *Set) AppendFrame(out []byte, at Marks) (_ []byte, whole bool) {
 		e.putXids(s.Unfinished.Now)
 		e.putXids(s.Unfinished.AtCheckpoint)
 		e[start+4] = 1
+		// A map never shrinks, and going through one that has held every chunk of 500 GB holds reads up for 10 ms.
+		s.unsavedChunks = map[place]struct{}{}
 	}
 	frame := e[start:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
