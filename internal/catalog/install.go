@@ -20,6 +20,7 @@ import (
 	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/shardkey"
+	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -213,7 +214,7 @@ func (in installer) read(dir string, names ...string) string {
 		":SHARDS", strconv.Itoa(in.Shards), ":SHARD", strconv.Itoa(in.Shard), ":FORMAT", strconv.Itoa(format),
 		":SESSION_SETTINGS", sqltext.Literal("{"+strings.Join(routine.SessionSettings, ",")+"}"),
 		":SETTING_MARK", sqltext.Literal(SettingMark), ":TIME_WORDS", sqltext.Literal(sqltext.TimeWords()),
-		":RELOCATION_MARK", sqltext.Literal(RelocationMark),
+		":RELOCATION_MARK", sqltext.Literal(RelocationMark), ":MAX_ANSWER", strconv.Itoa(shardwire.MaxAnswer),
 		":TOKEN_HASH", fmt.Sprintf("%x", sha256.Sum256(in.Token)), ":PASSWORD", sqltext.Literal(in.Password),
 	).Replace(sql.String())
 }

@@ -76,6 +76,9 @@ const (
 	CueAfter  Cue = "AFTER"
 	// CueCopy is at the start of a reference table's trigger that calls.
 	CueCopy Cue = "COPY"
+	// CueExchange is between two steps of one statement. The rows and the tag that come with it are those of the first.
+	// A Reply's Passes is 0 if what follows needs cues. That is the next step if it has Inputs, and else the statement's end.
+	CueExchange Cue = "EXCHANGE"
 	// For CueDeferred a Reply's Passes is the last Batch whose triggers may fire.
 	CueDeferred Cue = "DEFERRED"
 )
@@ -127,6 +130,8 @@ type Reply struct {
 	// Passes is how many rows a Cue lets through, or -1 for all.
 	Passes   int64
 	Standing int64
+	// Inputs, for CueExchange, is an array of arrays of text, as text.
+	Inputs string `json:",omitempty"`
 }
 
 // Append adds c to some Rows.

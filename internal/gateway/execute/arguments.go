@@ -18,6 +18,9 @@ import (
 
 // statement returns a step with its parameters, for any shard.
 func (e *execution) statement(step *physical.Step, tables []*table, results pgwire.Formats) (txn.Statement, error) {
+	if e.exchanges != nil && e.exchanges.step() == step {
+		return e.exchanges.part(tables), nil
+	}
 	fitted, err := plan.Fit(readingFiles(step, tables), func(arg physical.Arg) (string, error) { return e.literal(arg, tables) })
 	if err != nil {
 		return txn.Statement{}, err
@@ -83,6 +86,8 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 		return argument{value: rows}, err
 	case physical.Setting:
 		return argument{value: []byte(env.Host.Setting(arg.View))}, nil
+	case physical.FirstInputs:
+		return argument{value: e.exchanges.firstInputs}, nil
 	case physical.Sample:
 		return argument{oid: arg.Type}, nil
 	case physical.Candidates:
@@ -103,7 +108,7 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 // literal returns one of the gateway's own values as SQL.
 func (e *execution) literal(arg physical.Arg, tables []*table) (string, error) {
 	if arg.Source == physical.FromStep && tables[arg.Step].spilled == nil {
-		return tables[arg.Step].column(arg.Index).literal(), nil
+		return sqltext.Literal(tables[arg.Step].column(arg.Index).text()), nil
 	}
 	a, err := e.argument(arg, tables)
 	if a.value == nil {

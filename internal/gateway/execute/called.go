@@ -170,7 +170,7 @@ func (c *calling) lateLocks(answer *calls.Answer, s Statement, q *plan.Query) *p
 
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
 func (e *execution) checkSight(step *physical.Step) error {
-	if w := e.run.keyWrites; w != nil && step.Sees != "" && w.byCode.Meets(step.Sees) {
+	if w := e.run.keyWrites; w != nil && e.exchanges == nil && step.Sees != "" && w.byCode.Meets(step.Sees) {
 		return plan.ErrSeesOwnWrites
 	}
 	return nil
@@ -185,7 +185,7 @@ func (c *calling) asksDepth(sql string, q *plan.Query) bool {
 
 // mayHaveWritten reports whether q may use a table that the batch's parts write or, if asked, that their calls have written.
 func (c *calling) mayHaveWritten(q *plan.Query, byCalls bool) bool {
-	written := c.parts[0].Access.Writes
+	written := c.writes
 	if byCalls {
 		written = written.With(c.run.keyWrites.byCode)
 	}

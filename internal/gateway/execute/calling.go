@@ -54,8 +54,8 @@ type calling struct {
 	callingTxn
 	batch txn.Batch
 	kept  *keptAnswers
-	// savepoints is how many were open at the start.
-	savepoints int
+	// writes has the tables that its parts may write.
+	writes shardwire.Tables
 
 	// The running parts begin at from. Each has stopped somewhere, and has its marks.
 	from  int
@@ -67,25 +67,37 @@ type calling struct {
 
 // serveCalls runs such a batch. A failure comes from the answers, after the notices before it.
 func (t callingTxn) serveCalls(b txn.Batch) answers {
-	r := t.run
-	c := calling{callingTxn: t, batch: b, kept: newKeptAnswers(r.env.Host, len(b.Statements)), savepoints: r.env.nesting.Savepoints()}
-	c.batch.Commit, c.batch.Pauses, c.batch.Followed, c.batch.Times = false, false, true, r.env.Times(true)
-	c.batch.Calls, c.batch.Savepoints = txn.CallsAfresh, c.savepoints
-	if r.callsSteadily() {
-		c.batch.Calls = txn.CallsSteadily
-	}
-	err := r.env.nesting.Pay() // a backend that paid while it waits could roll that back with a block of the code
+	c := calling{callingTxn: t, kept: newKeptAnswers(t.run.env.Host, len(b.Statements))}
+	err := c.begin(b)
 	for ; err == nil && c.from < len(b.Statements); c.from += len(c.parts) {
 		err = c.runParts()
 	}
 	c.spareChecks()
+	c.kept.err = c.fail(err)
+	return c.kept
+}
+
+// begin takes the batch whose options all requests are to have.
+func (c *calling) begin(b txn.Batch) error {
+	env := &c.run.env
+	b.Commit, b.Pauses, b.Followed, b.Times = false, false, true, env.Times(true)
+	b.Calls, b.Savepoints = txn.CallsAfresh, env.nesting.Savepoints()
+	if c.run.callsSteadily() {
+		b.Calls = txn.CallsSteadily
+	}
+	c.batch = b
+	return env.nesting.Pay() // a backend that paid while it waits could roll that back with a block of the code
+}
+
+// fail ends the parts that wait, if there is an error, and returns the one to report.
+func (c *calling) fail(err error) error {
 	if errors.Is(err, txn.ErrStaleSchema) && c.marks != nil { // it cannot just be planned again
 		err = txn.RestartOutdated()
 	}
-	if c.kept.err = err; err != nil && !errors.Is(err, txn.ErrStaleSchema) {
-		c.kept.err = r.env.nesting.Fail(err)
+	if err != nil && !errors.Is(err, txn.ErrStaleSchema) {
+		return c.run.env.nesting.Fail(err)
 	}
-	return c.kept
+	return err
 }
 
 // runParts takes as many of the batch's parts as have different shards.
@@ -105,7 +117,8 @@ func (c *calling) runParts() error {
 	}
 	first := c.batch
 	first.Statements, first.More = c.parts, first.More || c.from+len(shards) < len(first.Statements)
-	if err := c.exchange(first, 0); err != nil {
+	c.writes = c.parts[0].Access.Writes
+	if err := c.runUntilStop(first); err != nil {
 		return err
 	}
 	c.marks = slices.Repeat([]calls.Marks{{Txn: c.run.env.txn, Depth: c.run.env.depth}}, len(shards))
@@ -113,12 +126,20 @@ func (c *calling) runParts() error {
 	if q := c.run.query(); q != nil && len(shards) > 1 && c.run.rowOrder() == nil && c.run.env.Catalog.CascadesOnCopies(q.Reached, c.parts[0].Access.Writes) {
 		order.KeepInStep(max(0, slices.Index(shards, 0)))
 	}
+	if err := c.takeTurns(order); err != nil {
+		return err
+	}
+	return c.unshelveNotes()
+}
+
+// takeTurns lets the parts go on, one at a time, until each has ended or come to an exchange.
+func (c *calling) takeTurns(order *calls.Order) error {
 	for i, passes := order.Next(c.stops, 0); i >= 0; i, passes = order.Next(c.stops, i) {
 		if err := c.advance(i, passes); err != nil {
 			return err
 		}
 	}
-	return c.unshelveNotes()
+	return nil
 }
 
 // watchesRows reports whether an insert's shards must take turns at writing its rows, and not only at their AFTER triggers.
@@ -144,7 +165,7 @@ func (c *calling) advance(i int, passes int64) error {
 	}
 	rest := c.batch
 	rest.Statements, rest.Later = []txn.Statement{resumption(c.parts[i], &reply)}, nil
-	if err := c.exchange(rest, i); err != nil || !c.stops[i].Ended && c.stops[i].Cue == "" {
+	if err := c.runUntilStop(rest); err != nil || !c.stops[i].Ended && c.stops[i].Cue == "" {
 		return err
 	}
 	return c.follow(i) // another part may be next
@@ -164,16 +185,21 @@ func resumption(part txn.Statement, reply *shardwire.Reply) txn.Statement {
 	return txn.Statement{Statement: s, Shard: part.Shard, Joined: true}
 }
 
-// exchange runs some parts, of which the first is given, until each has stopped.
-func (c *calling) exchange(b txn.Batch, first int) error {
+// runUntilStop runs some of the parts until each has stopped.
+func (c *calling) runUntilStop(b txn.Batch) error {
 	run, err := c.transaction.send(b)
 	if err != nil {
 		return err
 	}
 	for n := 0; n < len(b.Statements) && err == nil; n++ {
-		err = c.readPart(run, n, first+n)
+		err = c.readPart(run, n, c.partOn(b.Statements[n].Shard))
 	}
 	return cmp.Or(err, run.Free())
+}
+
+// partOn returns the index of a shard's running part, or -1.
+func (c *calling) partOn(shard int) int {
+	return slices.IndexFunc(c.parts, func(part txn.Statement) bool { return part.Shard == shard })
 }
 
 func (c *calling) readPart(run answers, n, i int) error {

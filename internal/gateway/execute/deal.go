@@ -25,7 +25,7 @@ func (d dealt) add(e *execution, step *physical.Step, results pgwire.Formats) (*
 	case d.Draws && len(targets) > 1:
 		return nil, errUnnumbered
 	case d.AndRoute:
-		targets = e.run.resolve(&step.Route)
+		targets = e.shardsOf(step)
 	case len(targets) == 0:
 		targets = []target{{shard: e.run.anyShard()}}
 	}

@@ -87,7 +87,7 @@ const fewRows = 8
 // targets returns the shards of a step. They are valid until the next call of resolve.
 func (d routed) targets(e *execution, step *physical.Step) []target {
 	if d.Within == nil {
-		return e.run.resolve(&step.Route)
+		return e.shardsOf(step)
 	}
 	route := physical.Route{Keys: slices.Clone(d.Within.Keys)}
 	for _, keys := range d.Within.Columns {

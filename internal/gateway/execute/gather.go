@@ -93,20 +93,30 @@ func (e *execution) announce(steps []*physical.Step) (parts []txn.Statement) {
 		if step.Blind || !e.run.env.txn.ReadsCommitted() {
 			continue
 		}
-		route, effect := step.Route, step.Effect
-		if e.query.Calls {
+		effect, targets := step.Effect, e.possibleShards(step)
+		if e.query.Calls || e.inWrite(step) {
 			effect = shardwire.RunsCode
 		} else if step.Polls {
 			effect = e.effect(step)
 		}
-		if d, ok := step.Dispatch.(*physical.Deal); ok && !d.AndRoute {
-			route.All = true // its rows are not known yet
-		}
-		for _, t := range e.run.resolve(&route) {
+		for _, t := range targets {
 			parts = append(parts, txn.Statement{Shard: t.shard, Statement: shardwire.Statement{Effect: effect, Access: t.accessFor(e.run.access(e.query, step))}})
 		}
 	}
 	return parts
+}
+
+// possibleShards returns those to which a step may go, whatever rows the earlier ones give.
+func (e *execution) possibleShards(step *physical.Step) []target {
+	if isDealtAnywhere(step) {
+		return e.run.resolve(&physical.Route{All: true})
+	}
+	return e.shardsOf(step)
+}
+
+func isDealtAnywhere(step *physical.Step) bool {
+	d, ok := step.Dispatch.(*physical.Deal)
+	return ok && !d.AndRoute
 }
 
 // drain sends parts as a batch of their own, and reads their rows. Taking the

@@ -50,13 +50,13 @@ func (k *keptAnswers) add(i int, messages []byte) (stop pgwire.Message, err erro
 }
 
 func (k *keptAnswers) Next(i int) ([]byte, error) {
-	if notices, err := k.notices.next(); notices != nil || err != nil {
+	if notices, err := k.notices.Next(); notices != nil || err != nil {
 		return slices.Clone(notices), err // another part's reader may take the next
 	}
 	if k.err != nil {
 		return nil, k.err
 	}
-	rows, err := k.parts[i].rows.next()
+	rows, err := k.parts[i].rows.Next()
 	k.parts[i].read = rows == nil
 	return rows, err
 }
@@ -101,8 +101,8 @@ func (k *keptChunks) add(messages []byte) error {
 	return k.queue.Append(k.chunk)
 }
 
-// next returns a chunk that is valid until the next call, or nil after the last.
-func (k *keptChunks) next() ([]byte, error) {
+// Next returns a chunk that is valid until the next call, or nil after the last.
+func (k *keptChunks) Next() ([]byte, error) {
 	if k.queue.Len() == 0 {
 		return nil, nil
 	}

@@ -28,6 +28,14 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	if !followsChecks && !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || c.missesNotes(q)) {
 		return nil
 	}
+	// A row may refer to one that the statement has yet to write.
+	stop := c.stops[i]
+	return c.takeNotes(!stop.Written && (stop.InTrigger || r.writesRows()))
+}
+
+// takeNotes deals with the parts' notes so far. Early leaves those of foreign keys for later.
+func (c *calling) takeNotes(early bool) error {
+	r := c.run
 	var shards []int
 	for n, stop := range c.stops {
 		if stop.Noted || c.notes.undone {
@@ -46,8 +54,7 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 		return err
 	}
 	defer unnest()
-	// A row may refer to one that the statement has yet to write.
-	if stop := c.stops[i]; !stop.Written && (stop.InTrigger || r.writesRows()) {
+	if early {
 		c.notes.shelved = slices.Compact(slices.Sorted(slices.Values(append(c.notes.shelved, shards...))))
 		if err := c.moveNotes(shards, false); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -113,20 +112,13 @@ func (a *array) add(value []byte) {
 // elements returns the values, for pgwire.CutValue.
 func (a *array) elements() []byte { return a.data[min(arrayHeaderSize, len(a.data)):] }
 
-var elementEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-
-// literal returns an array of texts as SQL.
-func (a *array) literal() string {
-	var elements []string
-	for rest := a.elements(); len(rest) > 0; {
-		var value []byte
-		if value, rest, _ = pgwire.CutValue(rest); value == nil {
-			elements = append(elements, "NULL")
-		} else {
-			elements = append(elements, `"`+elementEscapes.Replace(string(value))+`"`)
-		}
+// text returns an array of texts as PostgreSQL reads one.
+func (a *array) text() string {
+	values := make([][]byte, a.count)
+	for i, rest := 0, a.elements(); i < len(values); i++ {
+		values[i], rest, _ = pgwire.CutValue(rest)
 	}
-	return sqltext.Literal("{" + strings.Join(elements, ",") + "}")
+	return sqltext.Array(values)
 }
 
 func (a *array) argument(element uint32) argument {

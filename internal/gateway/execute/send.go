@@ -110,16 +110,7 @@ func (r *Run) send(b txn.Batch) (err error) {
 	if r.session.near = r.env.near; len(r.parts) > 0 {
 		r.session.Last = r.parts[len(r.parts)-1].Shard
 	}
-	if sent := r.session.Sent; sent != nil {
-		for i := range r.parts {
-			sent[r.parts[i].Shard] = true
-		}
-	}
-	if r.keyWrites != nil {
-		for i := range r.parts {
-			r.keyWrites.add(&r.parts[i])
-		}
-	} else if r.session.deferring != nil && !r.env.txn.Started() {
+	if r.noteSent(r.parts); r.keyWrites == nil && r.session.deferring != nil && !r.env.txn.Started() {
 		r.session.deferring = nil // those were an earlier attempt's
 	}
 	if r.keyWrites != nil || len(r.session.deferring) > 0 {
@@ -127,6 +118,18 @@ func (r *Run) send(b txn.Batch) (err error) {
 	}
 	r.batch, err = r.env.txn.send(b)
 	return err
+}
+
+// noteSent tells those who follow the statement's shards.
+func (r *Run) noteSent(parts []txn.Statement) {
+	for i := range parts {
+		if r.session.Sent != nil {
+			r.session.Sent[parts[i].Shard] = true
+		}
+		if r.keyWrites != nil {
+			r.keyWrites.add(&parts[i])
+		}
+	}
 }
 
 // sendSequel runs parts of the gateway's own at the end of a statement, and returns the messages of each.

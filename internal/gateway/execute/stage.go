@@ -38,6 +38,8 @@ func stageOf(s physical.Stage) stage {
 		return claim{s}
 	case *physical.JoinLock:
 		return joinLock{s}
+	case *physical.Write:
+		return write{s}
 	}
 	panic(fmt.Sprintf("no stage runs %T", s))
 }
@@ -54,6 +56,8 @@ func endingOf(end physical.Ending) ending {
 		return pour{end}
 	case *physical.InsertRuns:
 		return insertRuns{end}
+	case *physical.Count:
+		return count{end}
 	}
 	panic(fmt.Sprintf("no ending runs %T", end))
 }
@@ -86,6 +90,9 @@ type execution struct {
 	candidates int64
 	// uploads are for the step that is being added.
 	uploads []upload
+	// exchanges is set while a physical.Write runs, and places has the shards of its steps as far as they have been chosen.
+	exchanges *exchanges
+	places    map[*physical.Step][]target
 
 	// planned, unless nil, is the plan to ask for another Program. Sizes and large are what the present one was asked for with.
 	planned *plan.Plan

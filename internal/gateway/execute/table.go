@@ -6,6 +6,8 @@ import "github.com/sluicedb/sluice/internal/pgwire"
 type table struct {
 	columns []array
 	rows    int
+	// counted is the number in the tag of the step that gave them.
+	counted int64
 	// spilled, unless nil, has the rows in place of columns.
 	spilled *spilled
 }

@@ -24,7 +24,12 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 	r.keyWrites.midway = true
 	defer func() { r.keyWrites.midway = false }()
 	// The statement's earlier steps may have changed these keys.
-	if err := r.updateEntries(); err != nil {
+	if e.exchanges != nil {
+		err = e.exchanges.takeNotes(true)
+	} else {
+		err = r.updateEntries()
+	}
+	if err != nil {
 		return nil, false, err
 	}
 	proposed := make([]globalkey.Proposed, len(own))

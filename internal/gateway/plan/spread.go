@@ -76,14 +76,19 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 
 func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *physical.Program, err error) {
 	defer contain(&err)
+	oneWrite := false
 	begin := func() *builder {
 		return &builder{
-			ctx: ctx, describer: d, caller: caller, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{},
-			acting: map[*physical.Step]bool{}, callsWrite: map[*physical.Step]shardwire.Tables{},
+			ctx: ctx, describer: d, caller: caller, oneWrite: oneWrite, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{},
+			acting: map[*physical.Step]bool{}, changing: map[*physical.Step]bool{}, callsWrite: map[*physical.Step]shardwire.Tables{},
 		}
 	}
 	b := begin()
 	program, err := b.build(s, nil)
+	if oneWrite = errors.Is(err, errEntangled); oneWrite {
+		b = begin()
+		program, err = b.build(s, nil)
+	}
 	if (err == nil || isRefusal(err)) && len(b.steps) > 0 && b.lostRows(b) != nil {
 		earlier := b
 		b = begin()
@@ -128,8 +133,10 @@ type builder struct {
 	draft
 	check  string
 	rights []physical.Right
-	// acting has the steps that call a writing function.
-	acting map[*physical.Step]bool
+	// oneWrite says that the statement becomes a physical.Write.
+	oneWrite bool
+	// acting has the steps that call a writing function, and changing those that may write users' rows in any way.
+	acting, changing map[*physical.Step]bool
 	// callsWrite has the tables that each step's calls may write, and seenLate those that some step has read after they were written.
 	// readsFirst is the seenLate of an earlier builder.
 	callsWrite           map[*physical.Step]shardwire.Tables
@@ -180,6 +187,8 @@ type fragment struct {
 	output physical.Output
 	insert dealtInsert
 	first  *physical.FirstRows
+	// count, if set, takes the place of all that: the steps so far are the whole statement.
+	count *physical.Count
 }
 
 // onCopies reports whether every shard runs f on its own copy.
@@ -266,6 +275,9 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) (*physical.Program
 	if err != nil {
 		return nil, err
 	}
+	if f.count != nil {
+		return &physical.Program{Stages: b.stages, Ending: f.count, Steps: b.steps, Targets: b.targets}, b.checkShadows()
+	}
 	f.byLocks = f.byLocks || claims // an earlier step took the locks, if the subquery has left this one
 	last, err := b.emit(f)
 	if err != nil {
@@ -295,6 +307,9 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) (*physical.Program
 }
 
 func (b *builder) planWhole() (fragment, error) {
+	if b.oneWrite {
+		return b.planOneWrite()
+	}
 	if b.readsFirst != "" {
 		return b.planReadingFirst()
 	}
@@ -405,9 +420,15 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 		return nil, err
 	}
 	b.exempt(step, bound, f.byLocks)
-	if err := b.noteSight(step, t); err != nil {
+	if b.oneWrite {
+		err = b.checkJoinable(step, bound)
+	} else {
+		err = b.noteSight(step, t)
+	}
+	if err != nil {
 		return nil, err
 	}
+	b.changing[step] = bound.Root.Target != nil || t.writes && t.userCode
 	step.Rescans = b.rescanned(bound)
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
@@ -425,6 +446,7 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 	case *physical.Copies:
 		f.node, d.Compared = b.compare(step, bound)
 	}
+	step.Rowless = b.oneWrite && isRowless(f.node)
 	printed, err := b.render(f.node)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -9,6 +11,12 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
+)
+
+var (
+	errRecursiveWrite = sqlerr.Unsupported("Run the write as a statement of its own, in the same transaction.", "a write in WITH cannot use a recursive query across shards")
+	// errEntangled has a statement planned again, as one write.
+	errEntangled = errors.New("the rest of a statement could tell that a write in WITH is a statement of its own")
 )
 
 // dissolveWith takes out of a statement's WITH clause each query that can stand alone. One
@@ -25,7 +33,7 @@ func (b *builder) dissolveWith(node *pg.Node) error {
 		i := slices.IndexFunc(bound.CTEs, func(c *scope.CTE) bool { return c.With == *with && !c.Query.Dependent })
 		if i < 0 {
 			if slices.ContainsFunc(bound.CTEs, func(c *scope.CTE) bool { return c.Query.Target != nil }) {
-				return sqlerr.Unsupported("Run the write as a statement of its own, in the same transaction.", "a write in WITH cannot use a recursive query across shards")
+				return errRecursiveWrite
 			}
 			return nil
 		}
@@ -101,7 +109,7 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 				return nil, err
 			}
 		}
-	} else if err := b.isolate(bound, q); err != nil {
+	} else if err := cmp.Or(b.isolate(bound, q), b.checkReturnedCollations(bound, q)); err != nil {
 		return nil, err
 	}
 	steps := len(b.steps)
@@ -122,6 +130,9 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 
 // isolate makes sure that the rest of a statement cannot tell that a write in its WITH clause ran first. Rows that it reads are gathered beforehand.
 func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
+	if b.oneWrite {
+		return nil
+	}
 	written := write.Target.Relation
 	own, rest := b.newFootprint(), b.newFootprint()
 	for _, table := range bound.Tables {
@@ -140,8 +151,7 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 		part.addCode(part.used, b.catalog.HiddenFootprint)
 	}
 	if rest.used.meets(own.changed) || own.used.meets(rest.changed) || own.usedAfter.meets(rest.changed) || own.carried.meets(rest.changed) {
-		return sqlerr.Unsupported("Run two statements in one transaction.",
-			"across shards, a function, policy, trigger or cascade could tell that the write to %s in WITH is a statement of its own", write.Target.Table.Relname)
+		return errEntangled
 	}
 	for _, other := range bound.Tables {
 		if other.Query.Within(write) || other.Relation == nil || written == nil {
@@ -149,27 +159,29 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 		}
 		isTarget, insert := other == other.Query.Target, other.Query.Write.GetInsertStmt()
 		if isTarget && b.awaits(write, other.Relation) {
-			return sqlerr.Unsupported("Write the referenced row first, and delete it last.",
-				"across shards, the foreign key between %s and %s would be checked before the statement ends", written.Name, other.Relation.Name)
+			return errEntangled
 		}
 		if isTarget && insert != nil && insert.OnConflictClause == nil || !own.changed.meets(b.family(other.Relation.OID)) {
 			continue
 		}
 		if isTarget || other.Locked {
-			return sqlerr.Unsupported("Use the rows that RETURNING gives, or run two statements in one transaction.",
-				"across shards, a statement cannot change or lock %s while its WITH clause writes %s", other.Relation.Name, written.Name)
+			return errEntangled
 		}
 		groupByUsedColumns(bound, other)
 		if err := b.replaceTable(place{bound: bound}, other); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (b *builder) checkReturnedCollations(bound *scope.Statement, write *scope.Query) error {
 	uncollated := func(o scope.Output) bool {
 		c := bound.Columns[o.Expr.GetColumnRef()]
 		return c != nil && c.Definition != nil && !b.isCollated(c.Definition)
 	}
 	if b.collated && (write.Open || slices.ContainsFunc(write.Outputs, func(o scope.Output) bool { return !uncollated(o) })) {
-		return sqlerr.Unsupported("Run two statements in one transaction.", "across shards, the rows of a write in WITH would lose their collations")
+		return sqlerr.Unsupported(hintTwoStatements, "across shards, the rows of a write in WITH would lose their collations")
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func (l *Line) hear(m pgwire.Message) error {
 	case r.Kind == "step" && inStep && l.top().step != nil:
 		return l.stepped(&r)
 	case r.Kind == "call" && inStep && l.top().mayCall:
-		l.called(&r)
+		return l.called(&r)
 	case l.Waiting() && !inStep:
 		return l.abandon(errOutOfStep)
 	default:
@@ -202,15 +202,21 @@ func (l *Line) stepped(r *report) error {
 	return nil
 }
 
-func (l *Line) called(r *report) {
+func (l *Line) called(r *report) (err error) {
 	call, ok := r.call()
 	if !ok && r.Body.Cue == "" {
 		l.refuse()
-		return
+		return nil
 	}
-	c := r.callback()
-	c.Cue, c.Batch, c.Call = r.Body.Cue, r.Body.Batch, call
-	l.out = pgwire.AppendTag(c.Append(l.out), "CALL")
+	c, tag := r.callback(), "CALL"
+	if c.Cue, c.Batch, c.Call = r.Body.Cue, r.Body.Batch, call; c.Cue == shardwire.CueExchange {
+		if l.out, err = appendRows(l.out, &r.Body.outcome, nil); err != nil {
+			return l.abandon(err)
+		}
+		tag = tagOf("SELECT", r.Body.Count)
+	}
+	l.out = pgwire.AppendTag(c.Append(l.out), tag)
+	return nil
 }
 
 func (l *Line) refuse() {

@@ -36,7 +36,7 @@ CREATE TABLE item (k int, n int)
 sluice: SELECT create_distributed_table('cart', 'k'), create_distributed_table('item', 'k')
 CREATE FUNCTION recount() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE cart SET items = (SELECT count(*) FROM item WHERE k = NEW.k) WHERE k = NEW.k; RETURN NULL; END'
 CREATE TRIGGER recount AFTER INSERT ON cart FOR EACH ROW EXECUTE FUNCTION recount()
-refused: WITH c AS (INSERT INTO cart SELECT generate_series(1, 9), 0 RETURNING k) INSERT INTO item SELECT k, 1 FROM c
+undone: WITH c AS (INSERT INTO cart SELECT generate_series(1, 9), 0 RETURNING k) INSERT INTO item SELECT k, 1 FROM c
 WITH c AS (INSERT INTO cart VALUES (30, 0) RETURNING k) INSERT INTO item SELECT k, g FROM c, generate_series(1, 4) g
 TABLE cart
 
@@ -45,7 +45,7 @@ sluice: SELECT create_reference_table('fare')
 INSERT INTO fare VALUES (1, 5)
 CREATE FUNCTION fare_of(int) RETURNS int LANGUAGE sql STABLE AS 'SELECT price FROM fare WHERE id = $1'
 CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql STABLE AS 'SELECT 2 * $1'
-refused: WITH u AS (UPDATE fare SET price = 6 RETURNING id) SELECT fare_of(id) FROM u
+undone: WITH u AS (UPDATE fare SET price = 6 RETURNING id) SELECT fare_of(id) FROM u
 WITH u AS (UPDATE fare SET price = 6 RETURNING price) SELECT twice(price) FROM u
 
 CREATE TABLE pass (k int)
@@ -55,7 +55,7 @@ INSERT INTO pass SELECT generate_series(1, 6)
 INSERT INTO room SELECT generate_series(1, 6)
 ALTER TABLE room ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY
 CREATE POLICY admitted ON room USING (EXISTS (SELECT FROM pass WHERE pass.k = room.k))
-refused: WITH p AS (DELETE FROM pass RETURNING k) DELETE FROM room WHERE k IN (TABLE p)
+undone: WITH p AS (DELETE FROM pass RETURNING k) DELETE FROM room WHERE k IN (TABLE p)
 
 CREATE TABLE band (k int PRIMARY KEY, live bool)
 CREATE TABLE gig (k int REFERENCES band ON DELETE CASCADE, booked bool)
@@ -68,7 +68,7 @@ CREATE FUNCTION unpost() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN UPDATE post
 CREATE TRIGGER unpost AFTER DELETE ON gig FOR EACH ROW EXECUTE FUNCTION unpost()
 WITH b AS (UPDATE band SET live = false WHERE k > 4) UPDATE gig SET booked = false WHERE k > 3
 WITH b AS (DELETE FROM band WHERE k < 4 RETURNING k) SELECT k, state FROM poster JOIN b USING (k)
-refused: WITH b AS (DELETE FROM band RETURNING k) UPDATE gig SET booked = true
+undone: WITH b AS (DELETE FROM band RETURNING k) UPDATE gig SET booked = true
 SELECT * FROM poster LEFT JOIN gig USING (k) LEFT JOIN band USING (k)
 
 CREATE TABLE mother (k int, v int)

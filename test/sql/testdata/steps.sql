@@ -103,8 +103,8 @@ CREATE TABLE elder (k int PRIMARY KEY, v int)
 CREATE TABLE younger (k int REFERENCES elder)
 sluice: SELECT create_distributed_table('elder', 'k'), create_distributed_table('younger', 'k')
 WITH e AS (INSERT INTO elder SELECT generate_series(1, 9), 0 RETURNING k) INSERT INTO younger SELECT k FROM e WHERE k NOT IN (SELECT k FROM elder)
-refused: WITH y AS (INSERT INTO younger VALUES (20), (21) RETURNING k) INSERT INTO elder SELECT k FROM y
-refused: WITH e AS (DELETE FROM elder RETURNING k) DELETE FROM younger WHERE k IN (TABLE e)
+undone: WITH y AS (INSERT INTO younger VALUES (20), (21) RETURNING k) INSERT INTO elder SELECT k FROM y
+undone: WITH e AS (DELETE FROM elder RETURNING k) DELETE FROM younger WHERE k IN (TABLE e)
 WITH e AS (UPDATE elder SET v = k RETURNING *) SELECT e.*, old.v, (SELECT sum(v) FROM elder) FROM e JOIN elder old USING (k)
 WITH i AS (INSERT INTO r VALUES (1, 5), (77, 5) ON CONFLICT DO NOTHING RETURNING id) SELECT id FROM i UNION ALL SELECT id FROM r WHERE id IN (1, 77)
 WITH y AS (DELETE FROM younger WHERE k > 3 RETURNING k) SELECT (SELECT count(*) FROM y), count(*) FROM younger

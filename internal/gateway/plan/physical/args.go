@@ -37,6 +37,8 @@ const (
 	Candidates
 	// Sample is a NULL of Type.
 	Sample
+	// FirstInputs is as in exchange.Statement.
+	FirstInputs
 	// Token is left to the shard's node, as shardwire.Privileged says. It comes last.
 	Token
 )

@@ -1,6 +1,6 @@
 package physical
 
-// Ending is a *Return, a *FirstRows, a *Fold, a *Pour or an *InsertRuns.
+// Ending is a *Return, a *FirstRows, a *Fold, a *Pour, an *InsertRuns or a *Count.
 type Ending interface{ ending() }
 
 func (*Return) ending()     {}
@@ -8,6 +8,10 @@ func (*FirstRows) ending()  {}
 func (*Fold) ending()       {}
 func (*Pour) ending()       {}
 func (*InsertRuns) ending() {}
+func (*Count) ending()      {}
+
+// Count tells the client how many rows an earlier step has written.
+type Count struct{ Step int }
 
 // Return streams a step's rows to the client.
 type Return struct {

@@ -1,15 +1,20 @@
 package physical
 
-// Stage is a *Gather, a *Trace, a *Claim or a *JoinLock. Its steps' rows are kept in text format.
+// Stage is a *Gather, a *Trace, a *Claim, a *JoinLock or a *Write. Its steps' rows are kept in text format.
 type Stage interface{ stage() }
 
 func (*Gather) stage()   {}
 func (*Trace) stage()    {}
 func (*Claim) stage()    {}
 func (*JoinLock) stage() {}
+func (*Write) stage()    {}
 
 // SpareCandidates is how many rows are listed beyond those that are to be locked, since others may hold some.
 const SpareCandidates = 32
+
+// Write runs steps that must not see each other's writes, nor fire triggers before the last has ended. A shard gets all
+// of its own as one SQL statement, which stops between them; see package exchange. No later step uses a table.
+type Write struct{ Steps []*Step }
 
 // Gather runs a step to its end.
 type Gather struct {
