@@ -17,20 +17,28 @@ type web struct {
 	*generator
 	// shardKeys is "" for a plain table.
 	shardKeys [webTables]string
+	// tangled adds triggers that log each change, MERGE, and statements of several writes.
+	tangled bool
 }
 
-func TestWebsOfKeys(t *testing.T) {
-	onClusters(t, "w", *statements/2, func(p *pair, _ string) func(*generator, *tally) int {
+func TestWebsOfKeys(t *testing.T)   { onClusters(t, "w", *statements/2, webs(false)) }
+func TestWebsOfWrites(t *testing.T) { onClusters(t, "x", *statements/2, webs(true)) }
+
+func webs(tangled bool) workload {
+	return func(p *pair, _ string) func(*generator, *tally) int {
 		p.both(`CREATE TABLE marks (k int, id int PRIMARY KEY);
 			CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-				BEGIN INSERT INTO marks VALUES (NEW.id, NEW.id % 3); EXCEPTION WHEN unique_violation THEN NULL; END; RETURN NEW; END $$`)
-		p.must(p.sluice, "SELECT create_distributed_table('marks', 'k')")
+				BEGIN INSERT INTO marks VALUES (NEW.id, NEW.id % 3); EXCEPTION WHEN unique_violation THEN NULL; END; RETURN NEW; END $$;
+			CREATE TABLE trail (k int, id int, op int);
+			CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				INSERT INTO trail VALUES (ascii(right(tg_table_name, 1)), coalesce(NEW.id, OLD.id), ascii(tg_op)); RETURN coalesce(NEW, OLD); END $$`)
+		p.must(p.sluice, "SELECT create_distributed_table('marks', 'k'), create_distributed_table('trail', 'k')")
 		return func(g *generator, seen *tally) int {
 			seen.schema.Lock()
 			defer seen.schema.Unlock()
-			return p.weave(&web{generator: g}, seen)
+			return p.weave(&web{generator: g, tangled: tangled}, seen)
 		}
-	})
+	}
 }
 
 func (p *pair) weave(w *web, seen *tally) (n int) {
@@ -44,16 +52,24 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 		}
 		contents = append(contents, fmt.Sprintf("SELECT %d, * FROM t%[1]d", i))
 	}
-	defer p.both("DROP TABLE t0, t1, t2, t3, t4; DELETE FROM marks")
+	defer p.both("DROP TABLE t0, t1, t2, t3, t4; DELETE FROM marks; DELETE FROM trail")
 	for _, slot := range w.Perm(3 * (webTables - 1))[:8] {
 		both(w.foreignKey(1+slot/3, slot%3))
 	}
 	both(fmt.Sprintf("CREATE TRIGGER mark %s INSERT ON t%d FOR EACH ROW EXECUTE FUNCTION mark()", pick(w.generator, "BEFORE", "AFTER"), w.IntN(webTables)))
-	check := statement{sql: strings.Join(contents, " UNION ALL ") + " UNION ALL SELECT -1, id, 0, 0, 0, 0, 0 FROM marks"}
+	for i := 0; i < webTables && w.tangled; i++ {
+		if w.chance(30) {
+			both(fmt.Sprintf("CREATE TRIGGER trace %s ON t%d FOR EACH ROW EXECUTE FUNCTION trace()", pick(w.generator, "AFTER INSERT OR UPDATE OR DELETE", "AFTER DELETE", "BEFORE DELETE"), i))
+		}
+	}
+	contents = append(contents, "SELECT -1, id, 0, 0, 0, 0, 0 FROM marks", "SELECT -2, k, id, op, count(*), 0, 0 FROM trail GROUP BY k, id, op")
+	check := statement{sql: strings.Join(contents, " UNION ALL ")}
 	for step := range 40 {
 		write := statement{sql: w.write(), extended: w.chance(50)}
 		if step%20 < webTables {
 			write.sql = w.fill(step % 20)
+		} else if w.tangled && w.chance(75) {
+			write.sql = pick(w.generator, w.together, w.together, w.chain)()
 		}
 		for _, s := range []statement{write, check} {
 			got := p.run(p.sluice, s)
@@ -115,6 +131,44 @@ func (w *web) write() string {
 	}
 	return fmt.Sprintf("INSERT INTO t%d VALUES (%d, %d, %d) ON CONFLICT %s RETURNING *", table, id, w.IntN(9), 100*(1+w.IntN(webRows+4)),
 		pick(w.generator, "DO NOTHING", "(id) DO UPDATE SET u = excluded.u", "(id) DO UPDATE SET k = excluded.k", "(u) DO NOTHING"))
+}
+
+// together is a statement of writes that do not use each other's rows. PostgreSQL runs them whole, one after another.
+func (w *web) together() string {
+	var queries, read []string
+	for i := range 2 + w.IntN(2) {
+		queries = append(queries, fmt.Sprintf("w%d AS (%s)", i, w.rowsWrite()))
+		if w.chance(60) {
+			read = append(read, fmt.Sprintf("SELECT %d, * FROM w%[1]d", i))
+		}
+	}
+	if w.chance(30) {
+		return "WITH " + strings.Join(queries, ", ") + " " + strings.TrimSuffix(w.rowsWrite(), pick(w.generator, "", " RETURNING *"))
+	}
+	read = append(read, fmt.Sprintf("SELECT -1, * FROM t%d WHERE id < 4%s", w.IntN(webTables), pick(w.generator, "", " AND k > 0")))
+	w.Shuffle(len(read), func(i, j int) { read[i], read[j] = read[j], read[i] })
+	return "WITH " + strings.Join(queries, ", ") + " " + strings.Join(read, " UNION ALL ")
+}
+
+// chain is a write that takes all the rows of another before its first.
+func (w *web) chain() string {
+	table, all := w.IntN(webTables), "(SELECT * FROM w ORDER BY id) w"
+	return "WITH w AS (" + w.rowsWrite() + ") " + pick(w.generator,
+		fmt.Sprintf("INSERT INTO t%d SELECT id, k + %d, u, %s FROM %s ON CONFLICT DO NOTHING RETURNING *", table, w.IntN(3), pick(w.generator, "NULL", "id"), all),
+		fmt.Sprintf("INSERT INTO t%d SELECT id, k, u + 1 FROM %s ON CONFLICT (id) DO UPDATE SET u = excluded.u", table, all),
+		fmt.Sprintf("DELETE FROM t%d WHERE id = ANY (ARRAY(SELECT id FROM w)) RETURNING *", table),
+		fmt.Sprintf("UPDATE t%d SET r%d = %s WHERE id = ANY (ARRAY(SELECT id FROM w))", table, w.IntN(3), pick(w.generator, "NULL", "id")),
+		fmt.Sprintf("SELECT id FROM t%d WHERE id <> ALL (ARRAY(SELECT id FROM w)) FOR UPDATE", table))
+}
+
+// rowsWrite is a write that is no DDL, and that more often than not is about the first rows, so that several meet.
+func (w *web) rowsWrite() string {
+	for {
+		sql := w.write()
+		if !strings.HasPrefix(sql, "ALTER") && (w.chance(30) || strings.Contains(sql, "id = 1 ") || strings.Contains(sql, "(1, ")) {
+			return sql
+		}
+	}
 }
 
 // entriesFit compares the digests that the keys of a web have with those of its rows.
