@@ -95,6 +95,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [twins](twins.md) | How does a table change its placement while it is in use? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
+| | [one-write](one-write.md) | How do writes in `WITH` share tables across shards? |
 | | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
 | | [ddl-costs](ddl-costs.md) | How does a DDL statement come to cost only what it touches? |

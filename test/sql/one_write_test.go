@@ -1,0 +1,50 @@
+package sql_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// The second step runs long after the statement has begun, and the first waits for the very commit that it must not see.
+func TestTheStepsOfOneWriteShareASnapshot(t *testing.T) {
+	holder, writer := connect(t), connect(t)
+	holder.table("shared_sight", 8)
+	holder.Want("UPDATE 1", "BEGIN; UPDATE shared_sight SET n = 5 WHERE k = 1")
+	writer.Want("1", readCommitted+"; SELECT 1")
+	result := writer.start(`WITH a AS (UPDATE shared_sight SET n = n + 1 WHERE k = 1 RETURNING n),
+		b AS (UPDATE shared_sight SET n = n + 10 RETURNING n) SELECT (TABLE a), count(*), sum(n), (SELECT sum(n) FROM shared_sight) FROM (TABLE a UNION ALL TABLE b) both_writes`)
+	holder.Want("COMMIT", "INSERT INTO shared_sight SELECT generate_series(11, 18), 0, 100; UPDATE shared_sight SET n = 1 WHERE k BETWEEN 2 AND 8; COMMIT")
+	if got := <-result; got != "6|8|83|0" {
+		t.Errorf("got %s", got)
+	}
+	writer.Want("COMMIT", "COMMIT")
+}
+
+// A row that changes shards is deleted, so a statement with an older snapshot would pass over it without a word.
+func TestARowMovesWhileAStatementWaitsElsewhere(t *testing.T) {
+	holder, writer := connect(t), connect(t)
+	holder.table("awaited", 1)
+	for i, write := range []string{
+		"WITH a AS (UPDATE awaited SET n = 1 WHERE k = 1 RETURNING n), b AS (UPDATE @ SET n = 0 WHERE false) UPDATE @ SET n = (TABLE a)",
+		"UPDATE @ SET n = touch_awaited()",
+	} {
+		name := fmt.Sprint("passed_over_", i)
+		holder.table(name, 0)
+		holder.Want("CREATE FUNCTION", `CREATE OR REPLACE FUNCTION touch_awaited() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE awaited SET n = 1 WHERE id = 1; RETURN 1; END $$`)
+		const firstKey = "(SELECT min(g) FROM generate_series(2, 99) g WHERE sluice.shard_of(g) NOT IN (sluice.shard_of(1), %s))"
+		near := holder.try("SELECT " + fmt.Sprintf(firstKey, "-1"))
+		far := holder.try("SELECT " + fmt.Sprintf(firstKey, "sluice.shard_of("+near+")"))
+		holder.Want("INSERT 0 2", fmt.Sprintf("INSERT INTO %s VALUES (%s, 1, 0), (%[2]s, 2, 0)", name, near))
+		holder.Want("UPDATE 1", "BEGIN; UPDATE awaited SET n = 0 WHERE k = 1")
+		writer.Want("1", readCommitted+"; SELECT 1")
+		result := writer.start(strings.ReplaceAll(write, "@", name))
+		connect(t).Want("UPDATE 1", fmt.Sprintf("UPDATE %s SET k = %s WHERE id = 2", name, far))
+		holder.Want("COMMIT", "COMMIT")
+		if got := <-result; got != "40001" && got != "UPDATE 2" {
+			t.Errorf("%s: got %s", write, got)
+		}
+		writer.try("ROLLBACK")
+	}
+}
