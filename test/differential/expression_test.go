@@ -25,6 +25,8 @@ type generator struct {
 	aliases       int
 	// wraps says that some writes go inside WITH or COPY, and returns that this one must have RETURNING.
 	wraps, returns bool
+	// doubles is the percentage of statements that write one table twice.
+	doubles int
 	// with lists the WITH queries in scope.
 	with []*table
 }

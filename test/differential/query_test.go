@@ -224,6 +224,9 @@ func (g *generator) next() (_ statement, writes *table) {
 	g.statement = statement{extended: g.chance(50)}
 	g.budget, g.scans, g.aliases = pick(g, 0, 1, 2, 3, 5, 8), 3, 0
 	switch {
+	case g.doubles > 0 && g.chance(g.doubles):
+		writes = pick(g, tables...)
+		g.sql = g.twoWrites(writes)
 	case g.chance(20):
 		writes = pick(g, tables...)
 		if g.wraps && g.chance(25) {

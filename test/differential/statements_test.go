@@ -51,6 +51,16 @@ func TestStatementsThatSpill(t *testing.T) {
 	})
 }
 
+func TestTwoWritesOfOneTable(t *testing.T) {
+	onClusters(t, "t", *statements/2, func(p *pair, _ string) func(*generator, *tally) int {
+		p.createSchema()
+		return func(g *generator, seen *tally) int {
+			g.doubles = 50
+			return p.roundOnNewRows(g, seen)
+		}
+	})
+}
+
 func (p *pair) roundOnNewRows(g *generator, seen *tally) int {
 	p.reload(g.Rand)
 	g.wraps = true

@@ -23,7 +23,7 @@ func TestStatementsAmongStrays(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{Shards: parent + 1, Gateways: 1, Splits: 1})
 			p := connect(t, c.DSNs()[0], reference.DSN(t), fmt.Sprint("strays", parent))
 			r := rand.New(rand.NewPCG(*seed, uint64(parent)))
-			g := &generator{Rand: r, values: r, types: pgtype.NewMap(), mendedSets: p.plain.ParameterStatus("server_version") >= "18"}
+			g := &generator{Rand: r, values: r, types: pgtype.NewMap(), doubles: 10, mendedSets: p.plain.ParameterStatus("server_version") >= "18"}
 			p.createSchema()
 			p.reload(r)
 			finish := c.SplitAndHold(t, parent)

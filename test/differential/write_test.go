@@ -129,3 +129,20 @@ func (g *generator) wrappedWrite(t *table) string {
 	}
 	return sql
 }
+
+// twoWrites is a statement of two writes that do not use each other's rows, so that PostgreSQL runs them whole, one after the other.
+func (g *generator) twoWrites(t *table) string {
+	write := func() string {
+		g.returns = true
+		defer func() { g.returns, g.ordered = false, false }()
+		if sql := pick(g, g.insert, g.update, g.update, g.delete)(t); !strings.HasPrefix(sql, "WITH") {
+			return sql
+		}
+		return "DELETE FROM " + t.name + " WHERE false RETURNING *"
+	}
+	first, second := write(), write()
+	if g.chance(50) {
+		return "WITH first AS (" + first + ") " + second
+	}
+	return "WITH first AS (" + first + "), second AS (" + second + ") SELECT count(*) FROM first UNION ALL SELECT -count(*) FROM second UNION ALL SELECT 1000 + count(*) FROM " + t.name
+}
