@@ -32,6 +32,12 @@ The client's rows are gathered too, and a last step that uses no table gives the
 | What differs? | PostgreSQL hands rows on one at a time, and here each part runs whole. Its manual calls that order unpredictable. |
 | Why keep plain steps? | They spill to disk, and need no call. They are used where the proof holds, as for moving rows to an archive. |
 
+## MERGE
+
+A `MERGE` that matches off the shard key needs no exchange, since it has one write. A first step joins the source with the target. Each source row is then dealt to every shard that has a match, or else to the shard of the key that it would insert, and there PostgreSQL runs the client's own clauses. That key is computed once, and only for rows that will be inserted, so a `serial` skips no number.
+
+Sending all rows to all shards would have needed the insert's clauses taken out into a second write, whose triggers would then fire apart.
+
 ## What is refused
 
 - A row that changes shards arrives only after the statement, so another write could miss it.

@@ -69,7 +69,7 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 		if step%20 < webTables {
 			write.sql = w.fill(step % 20)
 		} else if w.tangled && w.chance(75) {
-			write.sql = pick(w.generator, w.together, w.together, w.chain)()
+			write.sql = pick(w.generator, w.together, w.together, w.chain, w.mergeRows)()
 		}
 		for _, s := range []statement{write, check} {
 			got := p.run(p.sluice, s)
@@ -159,6 +159,14 @@ func (w *web) chain() string {
 		fmt.Sprintf("DELETE FROM t%d WHERE id = ANY (ARRAY(SELECT id FROM w)) RETURNING *", table),
 		fmt.Sprintf("UPDATE t%d SET r%d = %s WHERE id = ANY (ARRAY(SELECT id FROM w))", table, w.IntN(3), pick(w.generator, "NULL", "id")),
 		fmt.Sprintf("SELECT id FROM t%d WHERE id <> ALL (ARRAY(SELECT id FROM w)) FOR UPDATE", table))
+}
+
+// mergeRows matches two rows on any column, and inserts those that are missing.
+func (w *web) mergeRows() string {
+	first := 1 + w.IntN(webRows-1)
+	return fmt.Sprintf("MERGE INTO t%d t USING (VALUES (%d), (%d)) s (n) ON %s WHEN MATCHED THEN %s WHEN NOT MATCHED THEN INSERT VALUES (n, n * %d, 100 * n, %s)",
+		w.IntN(webTables), first, first+1, pick(w.generator, "id = n", "u = 100 * n", "r0 = n", "id % 10 = n"),
+		pick(w.generator, "DELETE", "DELETE", "UPDATE SET k = k + 1", "UPDATE SET id = id + 10", "UPDATE SET r1 = NULL, u = -u"), w.IntN(9), pick(w.generator, "NULL", "n"))
 }
 
 // rowsWrite is a write that is no DDL, and that more often than not is about the first rows, so that several meet.

@@ -48,3 +48,34 @@ func TestARowMovesWhileAStatementWaitsElsewhere(t *testing.T) {
 		writer.try("ROLLBACK")
 	}
 }
+
+// The row was sent to the shard of its match, where it must not be inserted.
+func TestAMergeWhoseMatchGoes(t *testing.T) {
+	holder, writer := connect(t), connect(t)
+	holder.table("merged", 1)
+	far := holder.try("SELECT min(g) FROM generate_series(2, 99) g WHERE sluice.shard_of(g) <> sluice.shard_of(1)")
+	holder.Want("DELETE 1", "BEGIN; DELETE FROM merged")
+	result := writer.start(readCommitted + "; MERGE INTO merged t USING (VALUES (1)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = 1 " +
+		"WHEN NOT MATCHED THEN INSERT VALUES (" + far + ", s.id, 2)")
+	holder.Want("COMMIT", "COMMIT")
+	if got := <-result; got != "MERGE 1" {
+		t.Errorf("got %s", got)
+	}
+	writer.Want("COMMIT", "COMMIT")
+	writer.Want("2", "SELECT n FROM merged WHERE k = "+far)
+}
+
+func TestAMergeThatSyncsATable(t *testing.T) {
+	c := connect(t)
+	if c.try("SHOW server_version_num") < "170000" {
+		t.Skip("NOT MATCHED BY SOURCE is new in PostgreSQL 17")
+	}
+	c.table("synced", 12)
+	const clauses = " WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (g, g, 0) WHEN NOT MATCHED BY SOURCE THEN DELETE"
+	c.Want("MERGE 13", "MERGE INTO synced USING generate_series(12, 13) g ON k = g"+clauses)
+	c.Want("13|13|13|1; 14|14|14|0; NULL|12|12|1", "WITH m AS (MERGE INTO synced USING generate_series(13, 14) g ON id = g"+clauses+
+		" RETURNING *) SELECT coalesce(g::text, 'NULL'), k, id, n FROM m ORDER BY 1")
+	c.Want("13|1; 14|0", "SELECT k, n FROM synced ORDER BY k")
+	c.Want("MERGE 1", "WITH a AS (UPDATE synced SET n = 5 WHERE k = 13 RETURNING id) MERGE INTO synced t USING a ON t.id = a.id + 1 WHEN MATCHED THEN DELETE")
+	c.Want("13|5", "SELECT k, n FROM synced")
+}

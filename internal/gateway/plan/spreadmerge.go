@@ -9,7 +9,6 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -41,10 +40,8 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	q, merge := bound.Root, bound.Root.Write.GetMergeStmt()
 	key := b.matchedKey(bound)
 	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.matchesLoosely(bound, key) || merge.WithClause != nil ||
-		hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) || !b.keysCalls(bound, scope.Partition{}) ||
-		slices.ContainsFunc(b.unmovedKeys(bound), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
-		return fragment{}, sqlerr.Unsupported("Match on the shard key and insert that same value, or use INSERT ... ON CONFLICT.",
-			"this MERGE could store a row of %s on another shard than the one that it searched", q.Target.Relation.Name)
+		!b.keysCalls(bound, scope.Partition{}) || slices.ContainsFunc(b.unmovedKeys(bound), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
+		return fragment{}, errUnfit
 	}
 	if r := q.Sources[0].Relation; r != nil && !b.borrow(r, "SELECT") { // all its columns are gathered
 		return fragment{}, errUnfit
@@ -64,11 +61,19 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, err
 	}
 	merge.SourceRelation, b.replaced = tree.Subquery(in.query(width), name), append(b.replaced, name)
-	if bound, err = b.bind(q.Write); err != nil {
+	return b.dealMerge(q.Write, &physical.Deal{Step: in.step, Column: width, Type: keyType})
+}
+
+// dealMerge finishes a MERGE whose source is dealt out. A shard that gets no row may still have some that the source lacks.
+func (b *builder) dealMerge(merge *pg.Node, deal *physical.Deal) (fragment, error) {
+	bound, err := b.bind(merge)
+	if err != nil {
 		return fragment{}, err
 	}
-	f, err := b.scatter(place{bound: bound, scattered: true}, q.Write)
-	f.step.Dispatch = &physical.Deal{Step: in.step, Column: width, Type: keyType}
+	f, err := b.scatter(place{bound: bound, scattered: true}, merge)
+	if f.step.Dispatch = deal; hasMergeClause(bound.Root, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) {
+		deal.AndRoute, f.step.Route = true, physical.Route{All: true}
+	}
 	return f, err
 }
 

@@ -72,7 +72,7 @@ func (b *builder) spellStars(insert *pg.InsertStmt) error {
 func (b *builder) distributedWrites(q *scope.Query) []strategy {
 	switch {
 	case q.Write.GetMergeStmt() != nil:
-		return []strategy{b.mergeInPlace, b.mergeGathered}
+		return []strategy{b.mergeInPlace, b.mergeGathered, b.mergeByMatches}
 	case b.arbiters(q) != nil:
 		return []strategy{b.insertGathered}
 	case q.Write.GetInsertStmt() != nil:

@@ -109,7 +109,7 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 				return nil, err
 			}
 		}
-	} else if err := cmp.Or(b.isolate(bound, q), b.checkReturnedCollations(bound, q)); err != nil {
+	} else if err := cmp.Or(b.isolate(bound, q), b.checkReturnedCollations(bound, cte)); err != nil {
 		return nil, err
 	}
 	steps := len(b.steps)
@@ -175,12 +175,13 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 	return nil
 }
 
-func (b *builder) checkReturnedCollations(bound *scope.Statement, write *scope.Query) error {
+func (b *builder) checkReturnedCollations(bound *scope.Statement, cte *scope.CTE) error {
+	write := cte.Query
 	uncollated := func(o scope.Output) bool {
 		c := bound.Columns[o.Expr.GetColumnRef()]
 		return c != nil && c.Definition != nil && !b.isCollated(c.Definition)
 	}
-	if b.collated && (write.Open || slices.ContainsFunc(write.Outputs, func(o scope.Output) bool { return !uncollated(o) })) {
+	if b.collated && len(cte.Uses) > 0 && (write.Open || slices.ContainsFunc(write.Outputs, func(o scope.Output) bool { return !uncollated(o) })) {
 		return sqlerr.Unsupported(hintTwoStatements, "across shards, the rows of a write in WITH would lose their collations")
 	}
 	return nil

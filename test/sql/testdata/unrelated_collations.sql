@@ -36,8 +36,8 @@ refused: WITH changed AS (UPDATE deep SET l = l RETURNING n) SELECT max(((n).ins
 -- A MERGE keeps its source's collations, and is refused only if its key's could match on another shard.
 MERGE INTO t USING deep d ON t.k = d.k + 3 WHEN MATCHED AND d.w < 'c' THEN UPDATE SET v = 'early' WHEN NOT MATCHED AND d.l = 'h' THEN INSERT VALUES (d.k + 3, d.w)
 MERGE INTO by_name USING deep d ON name = d.w WHEN NOT MATCHED AND ((d.n).inside[1]).w > 'd' THEN INSERT VALUES (d.w, d.k)
-refused: MERGE INTO by_name USING deep d ON name = d.l WHEN NOT MATCHED THEN INSERT VALUES (d.l, d.k)
-refused: MERGE INTO by_name USING (SELECT w COLLATE loose AS w FROM deep) d ON name = d.w WHEN NOT MATCHED THEN INSERT VALUES (d.w, 0)
+undone: MERGE INTO by_name USING deep d ON name = d.l WHEN NOT MATCHED THEN INSERT VALUES (d.l, d.k)
+undone: MERGE INTO by_name USING (SELECT w COLLATE loose AS w FROM deep) d ON name = d.w WHEN NOT MATCHED THEN INSERT VALUES (d.w, 0)
 TABLE t
 TABLE by_name
 DROP SCHEMA unrelated_collations CASCADE

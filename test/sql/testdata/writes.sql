@@ -97,7 +97,7 @@ MERGE INTO t USING (VALUES (1, 5), (41, 6), (42, 7), (43, 8)) s (k, v) ON s.k = 
 MERGE INTO t USING plain p ON t.k = p.id + 40 WHEN MATCHED THEN UPDATE SET v = p.v WHEN NOT MATCHED THEN INSERT (k, v) VALUES (p.id + 40, 0)
 UPDATE t SET (s, v, made) = (SELECT 'max', max(w), now() FROM u) WHERE k > 42
 UPDATE t SET (s, made) = ('def', DEFAULT) WHERE k = 41
-refused: MERGE INTO t USING u ON t.k = u.k WHEN NOT MATCHED THEN INSERT (k) VALUES (u.i)
+undone: MERGE INTO t USING u ON t.k = u.k WHEN NOT MATCHED THEN INSERT (k) VALUES (u.i)
 WITH gone AS (DELETE FROM u WHERE i = 5 RETURNING *) INSERT INTO rounded SELECT k, w FROM gone
 WITH new AS (INSERT INTO ser (v) VALUES (1), (2) RETURNING id), lines AS (INSERT INTO u SELECT id, 1, 1 FROM new) SELECT count(*) FROM new
 WITH hit AS (UPDATE t SET v = 1 WHERE k IN (1, 2, 777) RETURNING k) INSERT INTO t (k) SELECT 777 WHERE 777 NOT IN (SELECT k FROM hit)
