@@ -204,7 +204,9 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 	for _, i := range f.callSites() {
 		site := f.layout().Sites[i].Code
 		far := c.usage(site, f, nil)
-		u.Add(callingEffects(f, far))
+		effects := callingEffects(f, far)
+		effects.NeedsAnswers = !c.mayPost(f, i)
+		u.Add(effects)
 		u.Rows = true
 		u.Footprint.Add(c.calledFootprint(far))
 		if far.Sets != nil || far.SetsConstraints {
@@ -229,7 +231,7 @@ func callingEffects(f *Function, far Usage) Effects {
 		Calls: true, CallsAlways: !f.onlyAwaits, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
 		Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
 		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
-		CallsAnything: far.AnyTable || far.CallsAnything,
+		CallsAnything: far.AnyTable || far.CallsAnything, NeedsAnswers: true,
 	}
 }
 
@@ -287,8 +289,9 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 		common := c.CarriedSettings()
 		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
 	}
+	posted := slices.DeleteFunc(f.callSites(), func(site int) bool { return !c.mayPost(f, site) })
 	code := f.layout().With(routine.Calling{
-		AtHome: f.atHome, Announced: announced,
+		Posted: posted, AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
 		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})

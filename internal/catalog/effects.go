@@ -72,6 +72,8 @@ type Effects struct {
 	SetsConstraints bool
 	// Calls says that it may call back to the gateway, and CallsSteadily that it may do so by its caller's snapshot.
 	Calls, CallsSteadily, CallsAlways bool
+	// NeedsAnswers says that some of those calls cannot be posted.
+	NeedsAnswers bool
 	// CallsAnything says that the text of some call is known only at run time.
 	CallsAnything bool
 	// Defers says that it may leave a trigger to the commit, and CallsDefer that its calls may.
@@ -118,6 +120,7 @@ func (e *Effects) Add(other Effects) {
 	e.Calls = e.Calls || other.Calls
 	e.CallsAlways = e.CallsAlways || other.CallsAlways
 	e.CallsSteadily = e.CallsSteadily || other.CallsSteadily
+	e.NeedsAnswers = e.NeedsAnswers || other.NeedsAnswers
 	e.CallsAnything = e.CallsAnything || other.CallsAnything
 	e.Defers = e.Defers || other.Defers
 	e.CallsDefer = e.CallsDefer || other.CallsDefer

@@ -18,6 +18,8 @@ type Nesting struct {
 	MayCall bool
 	// Cued has its first function that may call, and the first triggers of its rows, wait in the same way.
 	Cued bool
+	// Posting, in its place, has the code post its calls.
+	Posting Posting
 	// Copies marks COPY FROM STDIN in place of CopiesIn. Input is then all its data.
 	Copies bool
 	Input  []byte
@@ -47,7 +49,7 @@ func appendNesting(b []byte, n *Nesting, texts *link.Texts) []byte {
 			bits |= 2 << i
 		}
 	}
-	b = appendKnown(appendNumbers(b, bits, uint64(n.Triggers)), string(n.Caller), texts)
+	b = appendKnown(appendNumbers(b, bits, uint64(n.Triggers), uint64(n.Posting)), string(n.Caller), texts)
 	b = texts.Lend(appendNumbers(b, uint64(len(n.Input))), n.Input)
 	return texts.Lend(appendNumbers(b, uint64(len(n.Reply))), n.Reply)
 }
@@ -57,7 +59,7 @@ func (d *decoder) nesting(texts link.Heard) *Nesting {
 	if bits == 0 {
 		return nil
 	}
-	n := &Nesting{Triggers: int(d.number()), Caller: Settings(d.known(texts)), Input: d.bytes(), Reply: d.bytes()}
+	n := &Nesting{Triggers: int(d.number()), Posting: Posting(d.number()), Caller: Settings(d.known(texts)), Input: d.bytes(), Reply: d.bytes()}
 	for i, bit := range n.bits() {
 		*bit = bits&(2<<i) != 0
 	}

@@ -48,6 +48,8 @@ type Calling struct {
 	AtHome string
 	// Sites has the statement of each site that calls, by its index.
 	Sites map[int]Bound
+	// Posted are those that need not wait, if their statement allows it. Each InsertsOneRow.
+	Posted []int
 	// Paced has those that take their rows bit by bit.
 	Paced map[int]Want
 	// Steady says that the code is not volatile, and so reads by its caller's snapshot.
@@ -143,6 +145,9 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 		// An empty loop sets FOUND without its name, which a variable may have taken.
 		text = fmt.Sprintf("DECLARE %s pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; GET DIAGNOSTICS %[1]s = ROW_COUNT; "+
 			"FOR sluice_once IN 1 .. pg_catalog.int4(pg_catalog.int84gt(%[1]s, 0)) LOOP END LOOP; END", l.code.unusedName("count"), arguments, s.into)
+		if slices.Contains(how.Posted, i) {
+			text = l.posting(bound, how, text)
+		}
 	case s.kind == statementSite && bound.outputs != nil:
 		row := l.code.unusedName("outputs")
 		text = fmt.Sprintf("DECLARE %s record; BEGIN EXECUTE sluice.call(%s) INTO %[1]s; %[3]sEND", row, s.arguments(WantFirst, bound, how), bound.assignments(row))
@@ -208,7 +213,7 @@ func (s *Site) result(bound Bound, how *Calling, ofSet Want) string {
 
 // arguments returns those of sluice.call.
 func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
-	statement, values := strings.ReplaceAll(sqltext.Literal(bound.sql), "\n", `\n`), strings.Join(bound.variables, ", ")
+	statement, values := bound.literal(), strings.Join(bound.variables, ", ")
 	if s.dynamic {
 		statement, values = "("+s.withClientID(s.sql)+")::pg_catalog.text", s.withClientID(s.using)
 	}

@@ -23,19 +23,21 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   10    how many of the rows that it is to insert it has come to, if it needs cues
 --   11    how many rows have queued their AFTER triggers, likewise
 --   12    1 once it is to meet the other copies of a reference table at each trigger that calls
+--   13    its shardwire.Posting
+--   14    how many rows have come to their AFTER triggers, if it posts by row
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
 CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RETURN set_config('session_preload_libraries', state::text, true);
 
-CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean) RETURNS text LANGUAGE sql
+CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean, posting integer) RETURNS text LANGUAGE sql
   RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer,
-    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0, 0]);
+    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0, 0, posting, 0]);
 
 -- No call can be made in a parallel query, and a function that has been given calls keeps its user's PARALLEL SAFE.
-CREATE FUNCTION sluice.allow_calls(cued boolean, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION sluice.allow_calls(cued boolean, posting integer, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued) || set_config('max_parallel_workers_per_gather', '0', true) END;
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued, posting) || set_config('max_parallel_workers_per_gather', '0', true) END;
 END $$;
 
 -- The node knows that a notice is this function's by its context. It returns the ticket under which the next order comes.
@@ -176,7 +178,7 @@ DECLARE
   names text[];
   role CONSTANT name := given ->> 'Role';
   told CONSTANT text := sluice.backend_setting('backtrace_functions', false);
-  unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean)
+  unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean, (given -> 'Posting')::integer)
     || set_config('backtrace_functions', concat_ws(',', pg_sluice.put_text_aside(given ->> 'Told'), encode(convert_to(role, 'UTF8'), 'hex'),
       greatest(0, (given -> 'Triggers')::integer - sluice.backend_trigger_depth())), true);
   relocates CONSTANT boolean := strpos(given ->> 'SQL', :RELOCATION_MARK) > 0;
@@ -252,9 +254,15 @@ BEGIN
   RETURN CASE WHEN reply ? 'Error' THEN pg_sluice.raise(reply -> 'Error') ELSE reply END;
 END $$;
 
-CREATE FUNCTION pg_sluice.await_turn() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION pg_sluice.await_start() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN (pg_sluice.state())[8] = 1 THEN pg_sluice.await(pg_sluice.state(), '{"Cue": "START"}') IS NULL END;
+  RETURN pg_sluice.await(pg_sluice.state(), '{"Cue": "START"}') IS NULL;
+END $$;
+
+-- This, cue and count_queued run for each row. So they set no search path until they have to wait, and qualify all names.
+CREATE FUNCTION pg_sluice.await_turn() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  RETURN CASE WHEN pg_catalog.int84eq((pg_sluice.state())[8], 1) THEN pg_sluice.await_start() END;
 END $$;
 
 -- Begins each function that may call. Were it to stop only at its first call, the calls of the statement's other shards would
@@ -481,20 +489,17 @@ BEGIN
   RETURN split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
 END $$;
 
--- The first trigger of a table whose other triggers may call. In a statement on several shards, it waits for its row's turn.
--- The row that an insert updates on a conflict has had its turn.
-CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- In a statement on several shards, waits for a row's turn. The row that an insert updates on a conflict has had its turn.
+CREATE FUNCTION pg_sluice.await_row(state bigint[], timing text, operation text, target oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  state bigint[] := pg_sluice.state();
-  passes CONSTANT integer := CASE tg_when WHEN 'BEFORE' THEN 5 ELSE 6 END;
+  passes CONSTANT integer := CASE timing WHEN 'BEFORE' THEN 5 ELSE 6 END;
   reply jsonb;
-  unused text;
 BEGIN
   IF sluice.backend_trigger_depth() = state[4] + 1 AND (state[passes] >= 0 OR state[7] < passes - 5)
-    AND (tg_when = 'AFTER' OR tg_op = 'INSERT' OR state[10] = 0) AND (state[12] = 0 OR NOT pg_sluice.is_reference(tg_relid)) AND NOT pg_sluice.is_amid_code() THEN
+    AND (timing = 'AFTER' OR operation = 'INSERT' OR state[10] = 0) AND (state[12] = 0 OR NOT pg_sluice.is_reference(target)) AND NOT pg_sluice.is_amid_code() THEN
     state[7] := passes - 5;
     IF state[passes] = 0 THEN
-      reply := pg_sluice.await(state, json_build_object('Cue', tg_when));
+      reply := pg_sluice.await(state, json_build_object('Cue', timing));
       state := pg_sluice.state();
       state[passes] := reply -> 'Passes';
       IF state[passes] = -2 THEN -- see inStep in package calls
@@ -503,19 +508,30 @@ BEGIN
       END IF;
     END IF;
     state[passes] := greatest(-1, state[passes] - 1);
-    state[10] := state[10] + (tg_when = 'BEFORE' AND tg_op = 'INSERT')::integer;
-    unused := pg_sluice.set_state(state);
+    state[10] := state[10] + (timing = 'BEFORE' AND operation = 'INSERT')::integer;
+    RETURN pg_sluice.set_state(state);
   END IF;
-  IF tg_op = 'DELETE' THEN
+  RETURN NULL;
+END $$;
+
+-- The first trigger of a table whose other triggers may call.
+CREATE FUNCTION pg_sluice.cue() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  state CONSTANT pg_catalog.int8[] := pg_sluice.state();
+  unused pg_catalog.text;
+BEGIN
+  IF pg_catalog.int84gt(state[13], 0) THEN
+    unused := pg_sluice.count_row(state, tg_when, tg_op);
+  ELSE
+    unused := pg_sluice.await_row(state, tg_when, tg_op, tg_relid);
+  END IF;
+  IF pg_catalog.texteq(tg_op, 'DELETE') THEN
     RETURN OLD;
   END IF;
   RETURN NEW;
 END $$;
 
--- The condition of the cue for AFTER triggers, which PostgreSQL evaluates as the row is written. Other rows have been skipped.
-CREATE FUNCTION pg_sluice.count_queued() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  state bigint[] := pg_sluice.state();
+CREATE FUNCTION pg_sluice.queue_row(state bigint[]) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF state[6] >= 0 AND sluice.backend_trigger_depth() = state[4] AND NOT pg_sluice.is_amid_code() THEN
     state[11] := state[11] + 1;
@@ -524,14 +540,25 @@ BEGIN
   RETURN true;
 END $$;
 
+-- The condition of the cue for AFTER triggers, which PostgreSQL evaluates as the row is written. Other rows have been skipped.
+CREATE FUNCTION pg_sluice.count_queued() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  state CONSTANT pg_catalog.int8[] := pg_sluice.state();
+BEGIN
+  IF pg_catalog.int84gt(state[13], 0) THEN
+    RETURN pg_sluice.count_written(state);
+  END IF;
+  RETURN pg_sluice.queue_row(state);
+END $$;
+
 -- Stands around the WHERE clause of a COPY, whose other rows come to no cue. A role that calls it changes only the order of its own statement's triggers.
 CREATE FUNCTION sluice.admit_row(admitted boolean) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   state bigint[] := pg_sluice.state();
   unused text;
 BEGIN
-  IF admitted IS NOT TRUE AND state[5] >= 0 THEN
-    state[5] := greatest(0, state[5] - 1);
+  IF admitted IS NOT TRUE AND (state[5] >= 0 OR state[13] > 0) THEN
+    state[5] := state[5] - (state[5] > 0)::integer;
     state[10] := state[10] + 1;
     unused := pg_sluice.set_state(state);
   END IF;

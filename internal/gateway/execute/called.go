@@ -71,11 +71,16 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 	return answer, withoutPosition(err)
 }
 
+// spellOut returns a call's statement with what only the caller's search path and the types of its parameters tell.
+func (e *Env) spellOut(call *shardwire.Call) string {
+	return routine.ExpandRows(routine.SettleNames(call.SQL, confine.NamesOn(e.Catalog, e.callersPath())), len(call.Types), func(n int) []string {
+		return cmp.Or(e.Catalog.TypeByOID(e.Catalog.BaseType(call.Types[n])), &catalog.Type{}).FieldNames
+	})
+}
+
 func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement, q *plan.Query, err error) {
 	path := env.callersPath()
-	sql := routine.ExpandRows(routine.SettleNames(call.SQL, confine.NamesOn(env.Catalog, path)), len(call.Types), func(n int) []string {
-		return cmp.Or(env.Catalog.TypeByOID(env.Catalog.BaseType(call.Types[n])), &catalog.Type{}).FieldNames
-	})
+	sql := env.spellOut(call)
 	if s.Plan, err = x.called.Plan(env.Context, env.Catalog, path, sql); err != nil {
 		return s, nil, err
 	}

@@ -110,9 +110,11 @@ func (c *calling) runParts() error {
 		shards = append(shards, part.Shard)
 	}
 	c.parts, c.stops = slices.Clone(c.batch.Statements[c.from:][:len(shards)]), make([]*shardwire.Callback, len(shards))
+	posting := c.run.posting(len(shards))
 	for i := range c.parts {
-		if s := &c.parts[i].Statement; s.MayCall() && len(shards) > 1 {
-			renest(s).Cued = true
+		if s := &c.parts[i].Statement; s.MayCall() {
+			n := renest(s)
+			n.Posting, n.Cued = posting, posting == shardwire.Awaits && len(shards) > 1
 		}
 	}
 	first := c.batch
@@ -128,6 +130,11 @@ func (c *calling) runParts() error {
 	}
 	if err := c.takeTurns(order); err != nil {
 		return err
+	}
+	if posting != shardwire.Awaits {
+		if err := c.runPosts(shards); err != nil {
+			return err
+		}
 	}
 	return c.unshelveNotes()
 }

@@ -20,33 +20,35 @@ type keptAnswers struct {
 }
 
 type keptPart struct {
-	rows keptChunks
-	tag  []byte
-	read bool
+	rows, posts keptChunks
+	tag         []byte
+	read        bool
 }
 
 func newKeptAnswers(host Host, parts int) *keptAnswers {
 	k := &keptAnswers{notices: keptChunks{queue: host.Stage()}, parts: make([]keptPart, parts)}
 	for i := range k.parts {
-		k.parts[i].rows.queue = host.Stage()
+		k.parts[i].rows.queue, k.parts[i].posts.queue = host.Stage(), host.Stage()
 	}
 	return k
 }
 
 // add keeps messages of a part, but for a Callback, which it returns.
 func (k *keptAnswers) add(i int, messages []byte) (stop pgwire.Message, err error) {
-	var notices, rows []byte
+	var notices, rows, posts []byte
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		switch m.Type() {
 		case shardwire.CallbackType:
 			stop = m
+		case shardwire.PostType:
+			posts = append(posts, m...)
 		case noticeResponse:
 			notices = append(notices, m...)
 		default:
 			rows = append(rows, m...)
 		}
 	}
-	return stop, cmp.Or(k.notices.add(notices), k.parts[i].rows.add(rows))
+	return stop, cmp.Or(k.notices.add(notices), k.parts[i].rows.add(rows), k.parts[i].posts.add(posts))
 }
 
 func (k *keptAnswers) Next(i int) ([]byte, error) {
@@ -83,6 +85,7 @@ func (k *keptAnswers) Free() error {
 	k.notices.drop()
 	for i := range k.parts {
 		k.parts[i].rows.drop()
+		k.parts[i].posts.drop()
 	}
 	return k.err
 }

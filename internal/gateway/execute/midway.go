@@ -30,7 +30,7 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	}
 	// A row may refer to one that the statement has yet to write.
 	stop := c.stops[i]
-	return c.takeNotes(!stop.Written && (stop.InTrigger || r.writesRows()))
+	return c.takeNotes(!stop.Written && !stop.Ended && (stop.InTrigger || r.writesRows()))
 }
 
 // takeNotes deals with the parts' notes so far. Early leaves those of foreign keys for later.

@@ -43,6 +43,7 @@ func mayRead(effects catalog.Effects, footprint catalog.Footprint) bool {
 
 func (r *reach) addTraits(t traits) {
 	r.Add(t.effects)
+	r.NeedsAnswers = r.NeedsAnswers || t.effects.Calls // only triggers post
 	r.footprint.Add(t.footprint)
 	r.indirect.Add(t.footprint)
 	r.setOff.Add(t.footprint)

@@ -49,6 +49,19 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 	return q
 }
 
+// Posts reports whether a statement's code need not wait for its calls.
+func (p *Plan) Posts() bool {
+	switch s := p.Statement.(type) {
+	case *Query:
+		return s.posts
+	case *CopyIn:
+		return s.posts
+	case *Explain:
+		return s.Plan.Posts()
+	}
+	return false
+}
+
 // Calls reports whether a statement's code may call back to the gateway.
 func (p *Plan) Calls() bool {
 	switch s := p.Statement.(type) {

@@ -143,7 +143,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		t := a.traits(node)
 		q.readsByKey = t.keyed != nil && !t.effects.Stores && !t.effects.WritesRows(t.footprint)
 	}
-	q.Called, q.CodeWrites = a.calledTables(), a.writtenWithCalls()
+	q.Called, q.CodeWrites, q.posts = a.calledTables(), a.writtenWithCalls(), a.catalog.Posts(a.reach.Effects, a.reach.footprint)
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly

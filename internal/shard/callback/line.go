@@ -62,6 +62,8 @@ type Line struct {
 	skipping bool
 	// before counts the statements that come ahead of an expected one.
 	before int
+	// sites has those of the posts so far, by their text.
+	sites map[string]site
 }
 
 // level is a savepoint, or else a running statement.
@@ -85,8 +87,8 @@ func (l *Line) Xid() uint64 { return l.xid }
 
 // These are for the pipeline of an expected or hosted statement.
 const (
-	// AllowSQL takes Nesting.Cued and the token, and EndSQL the token.
-	AllowSQL  = "SELECT sluice.allow_calls($1, $2)"
+	// AllowSQL takes Nesting.Cued, Nesting.Posting and the token, and EndSQL the token.
+	AllowSQL  = "SELECT sluice.allow_calls($1, $2, $3)"
 	EndSQL    = "SELECT sluice.end_calls($1)"
 	AttendSQL = "SELECT sluice.attend()"
 )

@@ -10,13 +10,6 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// reporter starts the context of a report. No role can make a function in that schema, or give a notice its context.
-// A backend spells the name once, and in quotes if its first caller had quote_all_identifiers.
-const (
-	reporter       = machinery + "tell("
-	quotedReporter = quotedMachinery + `"tell"(`
-)
-
 // report is a notice of pg_sluice.tell.
 type report struct {
 	Kind, Ticket string
@@ -60,9 +53,7 @@ func (r *report) call() (shardwire.Call, bool) {
 }
 
 // IsReport reports whether a backend's message is for its Line.
-func IsReport(m pgwire.Message) bool {
-	return m.Type() == 'N' && (bytes.Contains(m, []byte("\x00W"+reporter)) || bytes.Contains(m, []byte("\x00W"+quotedReporter)))
-}
+func IsReport(m pgwire.Message) bool { return m.Type() == 'N' && isFrom(m, "tell") }
 
 // Refuse fails the call of a statement that may make none.
 func (l *Line) Refuse(m pgwire.Message) error { return l.hear(m) }
@@ -86,6 +77,8 @@ func (l *Line) Next() (m pgwire.Message, err error) {
 		}
 		if IsReport(m) {
 			err = l.hear(m)
+		} else if isPost(m) {
+			err = l.keepPost(m)
 		} else if m = l.pass(m); m != nil {
 			return m, nil
 		}

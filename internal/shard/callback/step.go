@@ -40,6 +40,7 @@ type order struct {
 	Token                           []byte `json:",omitempty"`
 	Depth, Triggers, Room           int
 	Cued                            bool
+	Posting                         shardwire.Posting
 }
 
 // form is what a step gives: a count, rows as text or in both formats, or the names and types of its columns.
@@ -101,7 +102,7 @@ func stepsOf(s *shardwire.Statement, in Context) ([]*step, error) {
 
 func orderFor(s *shardwire.Statement, in Context) order {
 	n := cmp.Or(s.Nesting, &shardwire.Nesting{})
-	o := order{Kind: "step", Role: cmp.Or(n.Caller.Get("role"), in.Settings.Get("role"), in.Role), Cued: n.Cued, Triggers: n.Triggers, Room: shardwire.MaxAnswer, Types: typeList(s.ParamTypes)}
+	o := order{Kind: "step", Role: cmp.Or(n.Caller.Get("role"), in.Settings.Get("role"), in.Role), Cued: n.Cued, Posting: n.Posting, Triggers: n.Triggers, Room: shardwire.MaxAnswer, Types: typeList(s.ParamTypes)}
 	var found bool
 	if o.Path, found = n.Caller.Lookup("search_path"); !found {
 		o.Path = cmp.Or(in.Settings.Get("search_path"), "public")

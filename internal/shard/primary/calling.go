@@ -143,7 +143,7 @@ func (p *pipeline) queueWithLine(position int, s *shardwire.Statement) *core.Fai
 		}
 		return nil
 	}
-	backend.QueueOwn(callback.AllowSQL, []byte(pick(n.Cued, "\x01", "\x00")), p.t.token)
+	backend.QueueOwn(callback.AllowSQL, []byte(pick(n.Cued, "\x01", "\x00")), []byte{0, 0, 0, byte(n.Posting)}, p.t.token)
 	p.skip(1)
 	before := len(p.steps)
 	if f := p.queueExecution(position, s); f != nil {

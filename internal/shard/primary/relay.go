@@ -126,7 +126,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 		if s.Options&shardwire.Describe != 0 {
 			x.at++
 		}
-	case 'D', 'd', 't', 'H', 'c', shardwire.CallbackType:
+	case 'D', 'd', 't', 'H', 'c', shardwire.CallbackType, shardwire.PostType:
 	case 'N':
 		if isFarewell(m) { // rows that wait for a proof would keep any blame from the gateway
 			x.dropping = true

@@ -1,0 +1,108 @@
+package calls
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
+)
+
+// Places tells where the rows of an insert's parts stand in the statement. The posts of those rows are run in that order.
+type Places struct {
+	// rows has the positions of each part's rows, and skipped counts those that have been taken out of it.
+	rows    [][]int
+	skipped []int
+	total   int
+}
+
+// NewPlaces takes the shard of each part and, if they have an order, of each row.
+func NewPlaces(shards, owners []int) *Places {
+	return &Places{rows: NewOrder(shards, owners, false).after, skipped: make([]int, len(shards)), total: len(owners)}
+}
+
+// Skip takes out a part's rows between two, counted from 1, which have fired no triggers. They come in their order.
+func (p *Places) Skip(part, after, before int) {
+	rows := p.rows[part]
+	from := min(max(0, after-p.skipped[part]), len(rows))
+	to := min(max(from, before-1-p.skipped[part]), len(rows))
+	p.rows[part], p.skipped[part] = slices.Delete(rows, from, to), p.skipped[part]+to-from
+}
+
+// Of returns the place of a part's shardwire.Post.Row. Rows that the gateway has not dealt come last, one part after another.
+func (p *Places) Of(part, row int) int {
+	if row < 1 || row > len(p.rows[part]) {
+		return p.total + part
+	}
+	return p.rows[part][row-1]
+}
+
+// Batch is the posts of one site that are stored by one statement.
+type Batch struct {
+	// Site has their Call, without values, and with shard 0's types.
+	Site *shardwire.Call
+	Rows [][][]byte
+}
+
+// One returns the call of one of them.
+func (b *Batch) One(row int) *shardwire.Call {
+	call := *b.Site
+	for _, value := range b.Rows[row] {
+		if call.Values = append(call.Values, nil); value != nil {
+			call.Values[len(call.Values)-1] = new(string(value))
+		}
+	}
+	return &call
+}
+
+// All returns one call that does the work of all, given the site's statement with its rows spelled out. It takes an array for each parameter.
+func (b *Batch) All(cat *catalog.Catalog, sql string) (*shardwire.Call, error) {
+	call := *b.Site
+	call.Types = slices.Repeat([]uint32{pgtype.TextArrayOID}, len(call.Types))
+	var arrays, names, typed []string
+	for i, oid := range b.Site.Types {
+		column := make([][]byte, len(b.Rows))
+		for n, row := range b.Rows {
+			column[n] = row[i]
+		}
+		// A domain would check its value again, even a NULL.
+		if !cat.IsSettled(oid) || slices.ContainsFunc(column, func(value []byte) bool { return value == nil }) {
+			oid = cat.BaseType(oid)
+		}
+		cast, err := castTo(cat, oid)
+		if err != nil {
+			return nil, err
+		}
+		name := fmt.Sprint("sluice_posted", i+1)
+		arrays, names, typed = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d)", i+1)), append(names, name), append(typed, name+cast+" AS "+name)
+		call.Values = append(call.Values, new(sqltext.Array(column)))
+	}
+	call.SQL = fmt.Sprintf("%s FROM (SELECT %s FROM ROWS FROM (%s) AS sluice_texts (%s) OFFSET 0) AS sluice_posts",
+		sqltext.ReplaceParams(asQuery(sql), func(n int) string { return fmt.Sprint("sluice_posts.sluice_posted", n) }),
+		strings.Join(typed, ", "), strings.Join(arrays, ", "), strings.Join(names, ", "))
+	return &call, nil
+}
+
+// asQuery returns an INSERT of one row so that it ends with a select list.
+func asQuery(sql string) string {
+	var previous, before, opening, last sqltext.Token
+	depth := 0
+	for t := sqltext.Scan(sql, 0); t.Kind != sqltext.End && sql[t.Start:t.End] != ";"; previous, t = t, sqltext.Scan(sql, t.End) {
+		switch last = t; sql[t.Start:t.End] {
+		case "(":
+			if depth++; depth == 1 {
+				before, opening = previous, t
+			}
+		case ")":
+			depth--
+		}
+	}
+	if strings.EqualFold(sql[before.Start:before.End], "VALUES") {
+		return sql[:before.Start] + " SELECT " + sql[opening.End:last.Start]
+	}
+	return sql[:last.End]
+}
