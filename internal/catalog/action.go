@@ -12,36 +12,16 @@ type ActionRoles struct{ Actor, Owner bool }
 
 // RolesOfAction returns those for an action that writes r in this way.
 func (c *Catalog) RolesOfAction(r *Relation, kind Write) (roles ActionRoles) {
-	seen := map[use]bool{}
-	// PostgreSQL itself takes the owner's role for a further action, which is not direct.
-	var visit func(r *Relation, kind Write, direct bool)
-	visit = func(r *Relation, kind Write, direct bool) {
-		if seen[use{relation: r, kinds: kind}] {
-			return
-		}
-		seen[use{relation: r, kinds: kind}] = true
-		if r.Partitioned && kind&Update != 0 {
-			kind |= Insert | Delete // a row may move to another partition
-		}
-		for _, t := range r.Triggers {
-			if t.On&kind != 0 {
+	for w := range c.Reaches(Written{Table: r, Kinds: kind}, Edge.OnShard) {
+		direct := w.Path == nil // PostgreSQL itself takes the owner's role for a further action
+		for _, t := range w.Table.Triggers {
+			if t.On&w.Fires() != 0 {
 				roles.Actor = roles.Actor || !t.Before && c.mindsRole(t.Function)
 				roles.Owner = roles.Owner || direct && t.Before && c.mindsRole(t.Function)
 			}
 		}
-		roles.Owner = roles.Owner || direct && c.conditionsMindRole(r)
-		for _, oid := range r.heirs {
-			visit(c.relationByOID[oid], kind, direct)
-		}
-		for _, other := range c.relations {
-			for _, k := range other.ForeignKeys {
-				if k.Parent == r.OID && k.Acts(kind) && other.CrossingOf(k.Name) == nil {
-					visit(other, Update|Delete, false)
-				}
-			}
-		}
+		roles.Owner = roles.Owner || direct && c.conditionsMindRole(w.Table)
 	}
-	visit(r, kind, true)
 	return roles
 }
 

@@ -160,18 +160,18 @@ func (c *Catalog) useForeignKeys(u *Usage, how use) {
 	if keepsKeys := how.touch&(Removes|Rekeys) == 0; keepsKeys {
 		kinds &^= Update
 	}
-	for _, other := range c.relations {
-		switch {
-		case other.cascadesFrom(r, kinds) && (!u.ownShard || other.cascadesOnShard(r, kinds)):
-			u.Clock, u.Further = u.Clock || other.setsDefaults(), true
-			touch := c.cascadeTouch(other, r, kinds)
-			u.setOff(Footprint{other.OID: touch})
-			c.useRelation(u, use{relation: other, touch: touch, kinds: Update | Delete})
-			if other == u.named && other.setsDefaults() { // the caller knows only those that its own statement asks for
-				c.useDefaults(u, other)
+	for _, e := range r.referrers {
+		switch child := e.Child; {
+		case e.Acts(kinds) && (!u.ownShard || e.OnShard()):
+			u.Clock, u.Further = u.Clock || child.setsDefaults(), true
+			touch := c.cascadeTouch(child, r, kinds)
+			u.setOff(Footprint{child.OID: touch})
+			c.useRelation(u, use{relation: child, touch: touch, kinds: Update | Delete})
+			if child == u.named && child.setsDefaults() { // the caller knows only those that its own statement asks for
+				c.useDefaults(u, child)
 			}
-		case kinds&^Insert != 0 && slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == r.OID }):
-			u.Footprint.Add(Footprint{other.OID: Refers})
+		case kinds&^Insert != 0:
+			u.Footprint.Add(Footprint{child.OID: Refers})
 		}
 	}
 	if c.hasLooseKey(r) {
@@ -219,38 +219,12 @@ func (c *Catalog) strayDefault(r *Relation, given []string, above ...*Relation) 
 
 // ReferrerOf returns a distributed table that has a foreign key to parent, if shards other than 0 check that. Otherwise it returns nil.
 func (c *Catalog) ReferrerOf(parent *Relation) *Relation {
-	for _, r := range c.relations {
-		if c.Shards > 1 && r.Kind == Distributed && slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Parent == parent.OID }) {
-			return r
+	for _, e := range parent.referrers {
+		if c.Shards > 1 && e.Child.Kind == Distributed {
+			return e.Child
 		}
 	}
 	return nil
-}
-
-// below returns r, its heirs, the tables that refer to those by a key that passes a test, and so on.
-func (c *Catalog) below(r *Relation, follows func(child *Relation, k ForeignKey) bool) []*Relation {
-	tables := []*Relation{r}
-	for i := 0; i < len(tables); i++ {
-		for _, other := range c.relations {
-			refers := slices.ContainsFunc(other.ForeignKeys, func(k ForeignKey) bool { return k.Parent == tables[i].OID && follows(other, k) })
-			if (refers || slices.Contains(tables[i].heirs, other.OID)) && !slices.Contains(tables, other) {
-				tables = append(tables, other)
-			}
-		}
-	}
-	return tables
-}
-
-// ActedOnFrom returns r, and the tables to which the actions of foreign keys can carry a write of it.
-func (c *Catalog) ActedOnFrom(r *Relation) []*Relation {
-	return c.below(r, func(_ *Relation, k ForeignKey) bool { return k.Acts(Delete | Update) })
-}
-
-// cascadesFrom reports whether a foreign key's action can carry a write to parent over to r.
-func (r *Relation) cascadesFrom(parent *Relation, kinds Write) bool {
-	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool {
-		return k.Parent == parent.OID && k.Acts(kinds)
-	})
 }
 
 func (r *Relation) setsDefaults() bool {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -13,41 +12,12 @@ type Change struct {
 	Kinds Write
 }
 
-// childWrites returns what the key's actions do to the children when the parent gets these writes.
-func (k ForeignKey) childWrites(kinds Write) (w Write) {
-	if kinds&Delete != 0 && k.OnDelete == "c" {
-		w, kinds = Delete, kinds&^Delete
-	}
-	if k.Acts(kinds) {
-		w |= Update
-	}
-	return w
-}
-
 // CascadeTo returns the OIDs of the keys by whose actions a shard first gets from one write to another. It is nil if there are none.
 func (c *Catalog) CascadeTo(from, to Change) []uint32 {
-	type step struct {
-		Change
-		path []uint32
-	}
-	steps := []step{{Change: from}}
-	for i := 0; i < len(steps); i++ {
-		at := steps[i]
-		if at.Table == to.Table && (i == 0 || at.Kinds&to.Kinds != 0) {
-			return at.path
-		}
-		var next []step
-		for _, child := range c.relations {
-			for _, k := range child.ForeignKeys {
-				if k.Parent == at.Table && k.Acts(at.Kinds) && child.CrossingOf(k.Name) == nil {
-					next = append(next, step{Change{child.OID, k.childWrites(at.Kinds)}, append(slices.Clip(at.path), k.OID)})
-				}
-			}
-		}
-		slices.SortFunc(next, func(a, b step) int { return cmp.Compare(a.path[len(at.path)], b.path[len(at.path)]) })
-		for _, s := range next {
-			if !slices.ContainsFunc(steps, func(seen step) bool { return seen.Change == s.Change }) {
-				steps = append(steps, s)
+	if r := c.relationByOID[from.Table]; r != nil && from.Table != to.Table {
+		for w := range c.Reaches(Written{Table: r, Kinds: from.Kinds}, Edge.OnShard) {
+			if w.Table.OID == to.Table && w.Kinds&to.Kinds != 0 {
+				return w.Path
 			}
 		}
 	}
@@ -56,8 +26,7 @@ func (c *Catalog) CascadeTo(from, to Change) []uint32 {
 
 // AreLinked reports whether keys that shards check themselves lead from one of two tables to the other.
 func (c *Catalog) AreLinked(a, b *Relation) bool {
-	local := func(child *Relation, k ForeignKey) bool { return child.CrossingOf(k.Name) == nil }
-	return slices.Contains(c.below(a, local), b) || slices.Contains(c.below(b, local), a)
+	return slices.Contains(c.below(a, Edge.OnShard), b) || slices.Contains(c.below(b, Edge.OnShard), a)
 }
 
 // mustCheckEarly is false too if an action across shards may be the one to remove those children in time.
@@ -76,10 +45,6 @@ func (c *Catalog) mustCheckEarly(x *Crossing, all []*Crossing) bool {
 		}
 	}
 	return true
-}
-
-func (r *Relation) cascadesOnShard(parent *Relation, kinds Write) bool {
-	return slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return k.Parent == parent.OID && k.Acts(kinds) && r.CrossingOf(k.Name) == nil })
 }
 
 // OnlyActionsLeave reports whether writes through a view stay on shard 0, but for the actions that the gateway runs afterwards.
@@ -110,9 +75,7 @@ func (c *Catalog) CascadesOnCopies(reached []uint32, writes shardwire.Tables) bo
 	}
 	return slices.ContainsFunc(reached, func(oid uint32) bool {
 		r := c.relationByOID[oid]
-		isChild := func(other *Relation) bool {
-			return other.cascadesOnShard(r, Update|Delete) && writes.Meets(c.Roots(other.OID))
-		}
-		return r != nil && r.Kind == Reference && slices.ContainsFunc(r.Triggers, calls) && writes.Meets(c.Roots(oid)) && slices.ContainsFunc(c.relations, isChild)
+		actsOnShard := func(e Edge) bool { return e.Acts(Update|Delete) && e.OnShard() && writes.Meets(c.Roots(e.Child.OID)) }
+		return r != nil && r.Kind == Reference && slices.ContainsFunc(r.Triggers, calls) && writes.Meets(c.Roots(oid)) && slices.ContainsFunc(r.referrers, actsOnShard)
 	})
 }

@@ -72,17 +72,6 @@ func (r *Relation) CascadesWithin(k ForeignKey) bool {
 
 // hasSeveralWays reports whether a shard's cascades can come from some table to this one by more than one chain of keys.
 func (c *Catalog) hasSeveralWays(table uint32) bool {
-	tables := []uint32{table}
-	for i := 0; i < len(tables); i++ {
-		r := c.relationByOID[tables[i]]
-		for n := 0; r != nil && n < len(r.ForeignKeys); n++ {
-			if k := r.ForeignKeys[n]; r.CascadesWithin(k) {
-				if slices.Contains(tables, k.Parent) {
-					return true
-				}
-				tables = append(tables, k.Parent)
-			}
-		}
-	}
-	return false
+	_, several := c.above(table, func(e Edge) bool { return e.Child.CascadesWithin(e.ForeignKey) })
+	return several
 }

@@ -54,13 +54,7 @@ func (r *Relation) obstruct(o Obstacle) bool {
 func (c *Catalog) linkRelations() {
 	c.markSharedSequences()
 	c.markCaseless()
-	for _, r := range c.relations {
-		for _, oid := range append([]uint32{r.Parent}, r.OtherParents...) {
-			if parent := c.relationByOID[oid]; parent != nil && oid != 0 {
-				parent.heirs = append(parent.heirs, r.OID)
-			}
-		}
-	}
+	c.link()
 	c.deriveCrossings()
 }
 
@@ -125,14 +119,11 @@ func Colocated(child, parent *Relation, k ForeignKey) bool {
 
 // hasLooseKey reports whether r is at either end of a foreign key that no shard can check.
 func (c *Catalog) hasLooseKey(r *Relation) bool {
-	for _, child := range c.relations {
-		for _, k := range child.ForeignKeys {
-			if parent := c.relationByOID[k.Parent]; parent != nil && (child == r || parent == r) && !Colocated(child, parent, k) && child.CrossingOf(k.Name) == nil {
-				return true
-			}
-		}
+	loose := func(e Edge) bool {
+		parent := c.relationByOID[e.Parent]
+		return parent != nil && !Colocated(e.Child, parent, e.ForeignKey) && e.OnShard()
 	}
-	return false
+	return slices.ContainsFunc(r.referrers, loose) || slices.ContainsFunc(r.ForeignKeys, func(k ForeignKey) bool { return loose(Edge{k, r}) })
 }
 
 func checkForeignKey(child, parent *Relation, k ForeignKey) {
@@ -326,19 +317,12 @@ func (c *Catalog) propagate() (changed bool) {
 		if parent := c.relationByOID[r.Parent]; parent != nil {
 			pass(r, parent, anyWrite, 0, nil)
 		}
-		for _, k := range r.ForeignKeys {
-			parent := c.relationByOID[k.Parent]
-			if parent == nil {
-				continue
+		for _, e := range r.referrers {
+			if e.Acts(Delete) {
+				pass(e.Child, r, e.childWrites(Delete), Delete, nil)
 			}
-			switch k.OnDelete {
-			case "c":
-				pass(r, parent, Delete, Delete, nil)
-			case "n", "d":
-				pass(r, parent, Update, Delete, nil)
-			}
-			if k.OnUpdate == "c" || k.OnUpdate == "n" || k.OnUpdate == "d" {
-				pass(r, parent, Update, Update, k.ParentColumns)
+			if e.Acts(Update) {
+				pass(e.Child, r, Update, Update, e.ParentColumns)
 			}
 		}
 	}

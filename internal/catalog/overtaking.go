@@ -72,11 +72,11 @@ func (x *Crossing) extendID() {
 
 // guardsBelow returns the keys within shards, but for known ones, that the action of x may have checked after a cascade has taken their children.
 func (c *Catalog) guardsBelow(x *Crossing, known []*Crossing) (guards []*Crossing) {
-	reached := c.below(x.From.Table, func(_ *Relation, k ForeignKey) bool { return k.OnDelete == "c" })
-	for _, child := range c.relations {
-		for _, k := range child.ForeignKeys {
-			parent := c.relationByOID[k.Parent]
-			if k.OnDelete != "r" && (k.OnDelete != "a" || k.Deferrable) || k.Inherited || !slices.Contains(reached, parent) ||
+	reached := c.below(x.From.Table, func(e Edge) bool { return e.OnDelete == "c" })
+	for _, parent := range reached {
+		for _, e := range parent.referrers {
+			child, k := e.Child, e.ForeignKey
+			if k.OnDelete != "r" && (k.OnDelete != "a" || k.Deferrable) || k.Inherited ||
 				crossingMisfit(child, parent, k) != "" || slices.ContainsFunc(known, func(y *Crossing) bool { return y.OID == k.OID }) {
 				continue
 			}
@@ -173,19 +173,8 @@ func (c *Catalog) mayFollow(k ForeignKey, x *Crossing) bool {
 
 // cascadingTo returns the tables whose deletions may cascade to one, without a given key.
 func (c *Catalog) cascadingTo(table uint32, without *Crossing) []uint32 {
-	tables := []uint32{table}
-	for i := 0; i < len(tables); i++ {
-		r := c.relationByOID[tables[i]]
-		if r == nil {
-			continue
-		}
-		for _, k := range r.ForeignKeys {
-			if k.OnDelete == "c" && (without == nil || k.OID != without.OID) && !slices.Contains(tables[1:], k.Parent) {
-				tables = append(tables, k.Parent)
-			}
-		}
-	}
-	return tables[1:]
+	tables, _ := c.above(table, func(e Edge) bool { return e.OnDelete == "c" && (without == nil || e.OID != without.OID) })
+	return tables
 }
 
 // SameParent returns the columns of another key of the child that name its parent as x would, or nil.

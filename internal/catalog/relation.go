@@ -115,6 +115,8 @@ type Relation struct {
 	heirs []uint32
 	// links are what findLinks gives.
 	links []uint32
+	// referrers are the keys that refer to it.
+	referrers []Edge
 	// freshDefaults are the columns whose defaults are routine.Fresh.
 	freshDefaults []string
 	// selects is the code that a read runs: a view's query, and policies. A write also runs that of checks, defaults and triggers' conditions.

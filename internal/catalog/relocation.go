@@ -19,28 +19,9 @@ func CannotRelocate(r *Relation, why string) *sqlerr.Error {
 // RelocationObstacle says why rows of r cannot change shards in an update of these columns, or returns "".
 // The update runs on a row's old shard, and so do the cascades to the rows that must go with it.
 func (c *Catalog) RelocationObstacle(r *Relation, assigned []string) string {
-	return c.relocationObstacle(r, routine.Table{Assigned: assigned}, map[*Relation]bool{})
-}
-
-func (c *Catalog) relocationObstacle(r *Relation, write routine.Table, above map[*Relation]bool) (why string) {
-	if why = c.ownRelocationObstacle(r, write); why != "" || above[r] {
-		return why
-	}
-	above[r] = true
-	defer delete(above, r)
-	for _, oid := range r.heirs {
-		if why = c.relocationObstacle(c.relationByOID[oid], write, above); why != "" {
+	for w := range c.Reaches(Written{Table: r, Kinds: Update, Columns: assigned}, Edge.OnShard) {
+		if why := c.ownRelocationObstacle(w.Table, w.asTable()); why != "" {
 			return why
-		}
-	}
-	for _, child := range c.relations {
-		for _, k := range child.ForeignKeys {
-			if follows := k.Parent == r.OID && k.Acts(Update) && child.CrossingOf(k.Name) == nil; !follows {
-				continue
-			}
-			if why = c.relocationObstacle(child, routine.Table{Assigned: k.Columns}, above); why != "" {
-				return why
-			}
 		}
 	}
 	return ""

@@ -236,7 +236,7 @@ func (c *Catalog) useTable(u *Usage, code *routine.Code, t routine.Table) {
 		own.touch |= c.KeyTouch(r, t)
 		c.useRelation(u, own)
 		if t.Cascades {
-			for _, child := range c.below(r, func(*Relation, ForeignKey) bool { return true }) {
+			for _, child := range c.below(r, AnyKey) {
 				c.useRelation(u, own.of(child))
 			}
 		}

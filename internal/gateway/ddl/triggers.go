@@ -1,11 +1,8 @@
 package ddl
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -21,10 +18,7 @@ func (c *change) spareHiddenTriggers() (err error) {
 	}
 	name := c.Tree.GetAlterTableStmt().Relation
 	r := c.Catalog.Relation(c.Path, name.Schemaname, name.Relname)
-	refers := func(child *catalog.Relation) bool {
-		return slices.ContainsFunc(child.ForeignKeys, func(k catalog.ForeignKey) bool { return child == r || k.Parent == r.OID })
-	}
-	if r != nil && (r.Deferrable || slices.ContainsFunc(c.Catalog.Relations(), refers)) {
+	if r != nil && (r.Deferrable || len(r.ForeignKeys)+len(r.Referrers()) > 0) {
 		return nil
 	}
 	c.Tree = tree.Clone(c.Tree)

@@ -65,6 +65,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	if err != nil {
 		return err
 	}
+	steps[len(steps)-1].Sequel = query.Sequel()
 	lines, err := render(steps, explain.Format, r.env.Catalog.Shards)
 	result := &fixed{messages: e.notices, tag: "EXPLAIN"}
 	for _, line := range lines {

@@ -20,6 +20,8 @@ type explained struct {
 	Actual string `json:"Actual,omitempty"`
 	// Spread is set if the step was timed on several shards.
 	Spread *spread `json:"Execution Times,omitempty"`
+	// Sequel, in the last step, is what the statement's writes set off across shards.
+	Sequel []string `json:"Then,omitempty"`
 	// lines are the plan on the slowest of the shards, or else on the first.
 	lines []string
 }
@@ -87,6 +89,9 @@ func render(steps []explained, format string, shards int) ([]string, error) {
 		}
 		for _, line := range step.lines {
 			lines = append(lines, "  "+line)
+		}
+		for _, line := range step.Sequel {
+			lines = append(lines, "Sluice then: "+line)
 		}
 	}
 	return lines, nil

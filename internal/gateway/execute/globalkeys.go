@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -41,6 +42,8 @@ type keyWrites struct {
 	result           checked
 	// misplaced, if set, is the error for a row that a shard rejects as another's.
 	misplaced error
+	// asking has the indexes of the batch's parts that take notes.
+	asking []int
 	// meetings are those of the statement's upserts.
 	meetings []globalkey.Meeting
 }
@@ -91,12 +94,46 @@ func (r *Run) planAction(sql string) (shardwire.Statement, error) {
 	return plan.Action(r.env.Catalog, sql)
 }
 
+// askForNotes saves a plain insert a round trip: the queued parts are followed by those that take their notes.
+// Beside a write that needs a snapshot, they would change how it gets one.
+func (r *Run) askForNotes(j *job, q *plan.Query) {
+	w, own := r.keyWrites, r.parts[j.from:]
+	sees := func(s txn.Statement) bool { return !s.Blind() || !s.Changes() }
+	if w == nil || w.noteless || w.relocating || j.continues || q.Calls || !q.Access.NoCode() || slices.ContainsFunc(own, sees) {
+		return
+	}
+	var shards []int
+	for _, part := range own {
+		if !slices.Contains(shards, part.Shard) {
+			shards, w.asking = append(shards, part.Shard), append(w.asking, len(r.parts))
+			r.queue(globalkey.TakeNotes(part.Shard))
+		}
+	}
+}
+
+// readNotes gives the checker the answers to those.
+func (r *Run) readNotes() error {
+	w := r.keyWrites
+	for _, i := range w.asking {
+		messages, err := readWhole(r.batch, i)
+		if err != nil {
+			return err
+		}
+		if w.checker.Taken == nil {
+			w.checker.Taken = map[int][]byte{}
+		}
+		w.checker.Taken[r.parts[i].Shard] = messages
+	}
+	w.asking = nil
+	return nil
+}
+
 // checkGlobalKeys follows the last part of any statement that may write.
 func (r *Run) checkGlobalKeys() error {
 	if r.keyWrites == nil {
 		return nil
 	}
-	if err := r.endBatch(); err != nil {
+	if err := cmp.Or(r.readNotes(), r.endBatch()); err != nil {
 		return err
 	}
 	err := r.updateEntries()

@@ -67,7 +67,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		rows, err = e.start()
 		return err
 	})
-	j.result = r.withKeysChecked(rows)
+	if j.result = r.withKeysChecked(rows); err == nil {
+		r.askForNotes(j, q)
+	}
 	return true, err
 }
 

@@ -187,12 +187,18 @@ func (e *Env) exchange(b txn.Batch) ([][]byte, error) {
 		return nil, err
 	}
 	messages := make([][]byte, len(b.Statements))
-	for i := 0; i < len(messages) && err == nil; {
-		var more []byte
-		more, err = run.Next(i)
-		if messages[i] = append(messages[i], more...); more == nil {
-			i++
-		}
+	for i := 0; i < len(messages) && err == nil; i++ {
+		messages[i], err = readWhole(run, i)
 	}
 	return messages, cmp.Or(err, run.Free())
+}
+
+// readWhole returns all messages of part i but for its tag.
+func readWhole(run answers, i int) (messages []byte, err error) {
+	for {
+		more, err := run.Next(i)
+		if messages = append(messages, more...); more == nil || err != nil {
+			return messages, err
+		}
+	}
 }

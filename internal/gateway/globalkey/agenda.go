@@ -73,26 +73,38 @@ func byAge(a, b *catalog.Crossing) int {
 	return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.ID, b.ID))
 }
 
-// admit runs the checks among some notes that need not wait, and returns the rest. Busy says that there is other work to wait for.
-func (a *agenda) admit(notes []note, busy bool) (kept []note, err error) {
+// admit keeps the entries of some notes, and with that runs the checks among others that need not wait.
+// It returns the rest of those. Busy says that there is other work to wait for.
+func (a *agenda) admit(entries, notes []note, busy bool) (kept []note, err error) {
 	busy = busy || slices.ContainsFunc(notes, func(n note) bool { return n.event.acts() })
+	var chunks [][]note
 	for _, run := range byKey(notes) {
-		for some := range slices.Chunk(run, maxSubjects) {
-			x, e, positions := some[0].crossing, some[0].event, []int(nil)
-			switch subjects := subjectsOf(some); {
-			case e.acts():
-				positions = positionsOf(subjects)
-			case busy:
-				positions, err = a.contested(x, e, subjects)
-			default:
-				err = a.check(x, e, subjects)
-			}
-			if err != nil {
-				return nil, err
-			}
-			for _, at := range positions {
-				kept, a.size = append(kept, some[at]), a.size+some[at].size()
-			}
+		chunks = slices.AppendSeq(chunks, slices.Chunk(run, maxSubjects))
+	}
+	var work []func() error
+	if entries != nil {
+		work = append(work, func() error { return a.keepEntries(entries) })
+	}
+	waiting := make([][]int, len(chunks))
+	for i, some := range chunks {
+		switch x, e, subjects := some[0].crossing, some[0].event, subjectsOf(some); {
+		case e.acts():
+			waiting[i] = positionsOf(subjects)
+		case busy:
+			work = append(work, func() (err error) {
+				waiting[i], err = a.contested(x, e, subjects)
+				return err
+			})
+		default:
+			work = append(work, func() error { return a.check(x, e, subjects) })
+		}
+	}
+	if err := a.together(work); err != nil {
+		return nil, err
+	}
+	for i, some := range chunks {
+		for _, at := range waiting[i] {
+			kept, a.size = append(kept, some[at]), a.size+some[at].size()
 		}
 	}
 	if a.size > MaxHeld {

@@ -50,6 +50,8 @@ type Checker struct {
 	Strays func(shard int) bool
 	// Building says that the notes are of rows that were there before the key.
 	Building bool
+	// Taken has the messages of the parts of TakeNotes that have gone with the statement, by shard.
+	Taken map[int][]byte
 	// Notices gets those that the triggers of actions raise.
 	Notices []byte
 
@@ -164,13 +166,10 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 				return err
 			}
 		}
-		if err := a.keepEntries(entries); err != nil {
-			return err
-		}
 		if references, err = a.matchRemovals(references, o, len(a.tasks)+len(kept) > 0); err != nil {
 			return err
 		}
-		if references, err = a.admit(references, path != nil || kept != nil); err != nil {
+		if references, err = a.admit(entries, references, path != nil || kept != nil); err != nil {
 			return err
 		}
 		kept = append(kept, references...)
@@ -201,27 +200,44 @@ func earliest(sources []source) event {
 // take gets a page from each source that may have the earliest event. It also returns the sources that are left.
 func (c *Checker) take(sources []source) (notes []note, left []source, err error) {
 	var parts []txn.Statement
+	var shards []int
 	for _, s := range sources {
 		if s.next > earliest(sources) {
 			left = append(left, s)
-		} else {
-			parts = append(parts, call(s.shard, "take_key_notes", strconv.FormatBool(s.begun)))
+			continue
+		}
+		if _, taken := c.Taken[s.shard]; !taken {
+			parts = append(parts, takeNotes(s.shard, s.begun))
+		}
+		shards = append(shards, s.shard)
+	}
+	var pages [][]byte
+	if parts != nil {
+		if pages, err = c.Run(parts); err != nil {
+			return nil, nil, withoutContext(err)
 		}
 	}
-	pages, err := c.Run(parts)
-	if err != nil {
-		return nil, nil, withoutContext(err)
-	}
-	for i, messages := range pages {
-		page, more, err := c.readPage(parts[i].Shard, messages)
+	for _, shard := range shards {
+		messages, taken := c.Taken[shard]
+		if delete(c.Taken, shard); !taken {
+			messages, pages = pages[0], pages[1:]
+		}
+		page, more, err := c.readPage(shard, messages)
 		if err != nil {
 			return nil, nil, err
 		}
 		if notes = append(notes, page...); more {
-			left = append(left, source{shard: parts[i].Shard, begun: true, next: page[len(page)-1].event})
+			left = append(left, source{shard: shard, begun: true, next: page[len(page)-1].event})
 		}
 	}
 	return notes, left, nil
+}
+
+// TakeNotes returns the part that asks a shard for its first notes, which can follow a write in its batch.
+func TakeNotes(shard int) txn.Statement { return takeNotes(shard, false) }
+
+func takeNotes(shard int, begun bool) txn.Statement {
+	return call(shard, "take_key_notes", strconv.FormatBool(begun))
 }
 
 var errMalformed = sqlerr.New(sqlerr.CodeInternal, "a shard's notes of its keys are malformed")

@@ -49,6 +49,18 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 	return q
 }
 
+// Sequel describes what the gateway does for a statement's writes besides running them.
+func (q *Query) Sequel() (lines []string) {
+	for _, w := range q.written {
+		for _, line := range q.spread.source.catalog.Sequel(w, q.posts) {
+			if !slices.Contains(lines, line) {
+				lines = append(lines, line)
+			}
+		}
+	}
+	return lines
+}
+
 // Posts reports whether a statement's code need not wait for its calls.
 func (p *Plan) Posts() bool {
 	switch s := p.Statement.(type) {

@@ -106,7 +106,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	})
 	a.noteHidden()
 	reached := s.newFootprint()
-	if reached.addWrite(r.OID, catalog.Insert, nil); reached.transition && s.catalog.Shards > 1 {
+	if reached.addInsert(r); reached.transition && s.catalog.Shards > 1 {
 		return nil, errTransition(r.Name)
 	}
 	if a.setsConstraintsMidway() {

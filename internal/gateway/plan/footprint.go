@@ -1,8 +1,7 @@
 package plan
 
 import (
-	"slices"
-	"strings"
+	"cmp"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -33,27 +32,18 @@ type footprint struct {
 	used, usedAfter tableSet
 	// transition says that a trigger of a distributed table has a transition table.
 	transition bool
-	seen       map[changeKind]bool
-}
-
-type changeKind struct {
-	table *catalog.Relation
-	kinds catalog.Write
 }
 
 func (s source) newFootprint() *footprint {
-	return &footprint{source: s, changed: tableSet{}, carried: tableSet{}, used: tableSet{}, usedAfter: tableSet{}, seen: map[changeKind]bool{}}
+	return &footprint{source: s, changed: tableSet{}, carried: tableSet{}, used: tableSet{}, usedAfter: tableSet{}}
 }
 
 // family returns a table with its partitions and heirs.
 func (s source) family(oid uint32) tableSet {
 	set := tableSet{oid: true}
-	for grown := true; grown; {
-		grown = false
-		for _, r := range s.catalog.Relations() {
-			if !set[r.OID] && (set[r.Parent] || slices.ContainsFunc(r.OtherParents, func(parent uint32) bool { return set[parent] })) {
-				set[r.OID], grown = true, true
-			}
+	if r := s.catalog.RelationByOID(oid); r != nil {
+		for _, member := range s.catalog.Family(r) {
+			set[member.OID] = true
 		}
 	}
 	return set
@@ -74,15 +64,10 @@ func (f *footprint) addTable(t *scope.Source) {
 	if t != t.Query.Target {
 		return
 	}
-	var columns []string
-	for _, set := range assignments(t.Query.Write) {
-		columns = append(columns, set.column)
-	}
 	if t.Relation.Through != nil {
-		columns = nil // the view has its own names
 		f.addPolicies(t.Relation.Through)
 	}
-	f.addWrite(t.Relation.OID, writeKinds(t.Query.Write), columns)
+	f.addWrite(f.written(t))
 	for i := range t.Relation.Columns {
 		if c := &t.Relation.Columns[i]; c.Default != "" && t.Query.Write.GetDeleteStmt() == nil {
 			f.addCalls(f.defaultExpr(c))
@@ -105,26 +90,35 @@ func (f *footprint) addPolicies(r *catalog.Relation) {
 	}
 }
 
-// addWrite takes in a write with its triggers and cascades. Columns are those that an update sets, or nil for any.
-func (f *footprint) addWrite(oid uint32, kinds catalog.Write, columns []string) {
-	for member := range f.family(oid) {
-		r := f.catalog.RelationByOID(member)
-		if r == nil || f.seen[changeKind{r, kinds}] {
-			continue
+// written returns the write of a query's target, as the catalog takes it.
+func (s source) written(target *scope.Source) catalog.Written {
+	w := catalog.Written{Table: cmp.Or(s.catalog.RelationByOID(target.Relation.OID), target.Relation), Kinds: writeKinds(target.Query.Write)}
+	if target.Relation.Through == nil { // a view has its own names
+		for _, set := range assignments(target.Query.Write) {
+			w.Columns = append(w.Columns, set.column)
 		}
-		f.changed[member], f.seen[changeKind{r, kinds}] = true, columns == nil
-		fired := kinds
-		if kinds&catalog.Update != 0 && r.Parent != 0 {
-			fired |= catalog.Insert | catalog.Delete // the row may move to another partition
+	}
+	return w
+}
+
+// addInsert is addWrite for an insert.
+func (f *footprint) addInsert(r *catalog.Relation) {
+	f.addWrite(catalog.Written{Table: r, Kinds: catalog.Insert})
+}
+
+// addWrite takes in a write with its triggers and cascades.
+func (f *footprint) addWrite(start catalog.Written) {
+	for w := range f.catalog.Reaches(start, catalog.AnyKey) {
+		r := w.Table
+		if f.changed[r.OID] = true; w.Path != nil {
+			f.carried[r.OID] = true
 		}
-		anyColumn := columns == nil || slices.ContainsFunc(r.Columns, func(c catalog.Column) bool { return c.Generated })
 		for _, t := range r.Triggers {
-			if t.On&fired == 0 {
+			if t.On&w.Fires() == 0 {
 				continue
 			}
 			f.transition = f.transition || t.Transition && r.Kind == catalog.Distributed
 			if t.Before {
-				anyColumn = anyColumn || t.Row
 				f.addFunction(f.used, t.Function)
 			} else {
 				f.addFunction(f.usedAfter, t.Function)
@@ -132,30 +126,6 @@ func (f *footprint) addWrite(oid uint32, kinds catalog.Write, columns []string) 
 		}
 		for _, function := range r.Computes {
 			f.addFunction(f.used, function)
-		}
-		f.addCascades(r, kinds, func(column string) bool { return anyColumn || slices.Contains(columns, column) })
-	}
-}
-
-func (f *footprint) addCascades(parent *catalog.Relation, kinds catalog.Write, sets func(column string) bool) {
-	for _, child := range f.catalog.Relations() {
-		for _, k := range child.ForeignKeys {
-			var carried catalog.Write
-			switch {
-			case k.Parent != parent.OID:
-				continue
-			case kinds&catalog.Delete != 0 && k.OnDelete == "c":
-				carried = catalog.Delete
-			case kinds&catalog.Delete != 0 && strings.Contains("nd", k.OnDelete):
-				carried = catalog.Update
-			}
-			if kinds&catalog.Update != 0 && strings.Contains("cnd", k.OnUpdate) && slices.ContainsFunc(k.ParentColumns, sets) {
-				carried |= catalog.Update
-			}
-			if carried != 0 {
-				f.add(f.carried, child.OID)
-				f.addWrite(child.OID, carried, nil)
-			}
 		}
 	}
 }
@@ -194,14 +164,14 @@ func (s source) seesOwnRows(r *catalog.Relation, part *pg.Node) bool {
 		return false
 	}
 	write := s.newFootprint()
-	write.addWrite(r.OID, catalog.Insert, nil)
+	write.addInsert(r)
 	return f.used.meets(write.changed)
 }
 
 // takesTurnsWithTriggers reports whether such a function and r's BEFORE triggers use a table that some of that code changes.
 func (s source) takesTurnsWithTriggers(r *catalog.Relation, part *pg.Node) bool {
 	f, write := s.footprintForEachRow(part), s.newFootprint()
-	write.addWrite(r.OID, catalog.Insert, nil)
+	write.addInsert(r)
 	for oid := range f.used {
 		if write.used[oid] && (f.changed[oid] || write.changed[oid]) {
 			return true

@@ -133,11 +133,13 @@ func (b *builder) meetsOtherWrites(mover *scope.Source) bool {
 	moved := b.newFootprint()
 	moved.addTable(mover)
 	linked := maps.Clone(moved.changed)
-	for _, child := range b.catalog.Relations() {
-		for _, k := range child.ForeignKeys {
-			if moved.changed[child.OID] || moved.changed[k.Parent] {
-				linked[child.OID], linked[k.Parent] = true, true
-			}
+	for oid := range moved.changed {
+		r := b.catalog.RelationByOID(oid)
+		for _, k := range r.ForeignKeys {
+			linked[k.Parent] = true
+		}
+		for _, e := range r.Referrers() {
+			linked[e.Child.OID] = true
 		}
 	}
 	var writes int // the mover is among them

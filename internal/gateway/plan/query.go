@@ -154,6 +154,11 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}
 		q.CodeFirst = a.runsCodeFirst(root)
 	}
+	for _, table := range a.bound.Tables {
+		if q.ChangesGlobalKeys && table == table.Query.Target && table.Relation != nil {
+			q.written = append(q.written, a.written(table))
+		}
+	}
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
 		return nil, err

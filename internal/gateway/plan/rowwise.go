@@ -196,7 +196,5 @@ func sameValue(c *catalog.Column, a, b *pg.Node) *pg.Node {
 
 // hasHeirs reports whether tables inherit from r, other than as partitions.
 func (s source) hasHeirs(r *catalog.Relation) bool {
-	return !r.Partitioned && slices.ContainsFunc(s.catalog.Relations(), func(other *catalog.Relation) bool {
-		return other.Parent == r.OID || slices.Contains(other.OtherParents, r.OID)
-	})
+	return !r.Partitioned && r.HasHeirs()
 }
