@@ -96,6 +96,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [twins](twins.md) | How does a table change its placement while it is in use? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [one-write](one-write.md) | How do writes in `WITH` share tables across shards? |
+| | [posts](posts.md) | What does an audit trigger cost for many rows? |
+| | [what-a-write-sets-off](what-a-write-sets-off.md) | Who knows what follows a write, and how few round trips does that take? |
 | | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |
 | | [ddl-costs](ddl-costs.md) | How does a DDL statement come to cost only what it touches? |

@@ -76,7 +76,7 @@ Bulk writes are the weak point. The marketplace's load of 2,000 users makes 20,0
 
 ## Many rows
 
-*What this section built is kept as [a patch](variants/bulk-and-far-calls.patch), and is not in the product.*
+*What this section built is kept as [a patch](variants/bulk-and-far-calls.patch). The product [posts](posts.md) in another way.*
 
 Profiles were flat: most time goes into waking processes, and the machinery of a step takes 0.3 to 0.5 ms in five functions. Printing each request showed more. An order in the marketplace took nine round trips, and after each stop its shard also listed its locks. So only fewer trips help.
 

@@ -11,7 +11,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
-// InsertsOneRow reports whether a site is a statement that does only that, from nothing but expressions. It ends with their list.
+// InsertsOneRow reports whether a site is a statement that does only that, from nothing but expressions.
 func (s *Site) InsertsOneRow() bool {
 	if s.kind != statementSite || s.dynamic || s.into != "" {
 		return false

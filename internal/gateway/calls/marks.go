@@ -1,5 +1,6 @@
 // Package calls decides what a gateway does about the calls of a statement's stored code: whose call comes next (order.go),
-// what an exception handler has undone (marks.go), and what the code is told (answer.go). It does no I/O of its own.
+// what an exception handler has undone (marks.go), what the code is told (answer.go),
+// and how the calls that it has posted are joined (posts.go). It does no I/O of its own.
 package calls
 
 import (

@@ -6,10 +6,13 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // Places tells where the rows of an insert's parts stand in the statement. The posts of those rows are run in that order.
@@ -81,28 +84,33 @@ func (b *Batch) All(cat *catalog.Catalog, sql string) (*shardwire.Call, error) {
 		arrays, names, typed = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d)", i+1)), append(names, name), append(typed, name+cast+" AS "+name)
 		call.Values = append(call.Values, new(sqltext.Array(column)))
 	}
-	call.SQL = fmt.Sprintf("%s FROM (SELECT %s FROM ROWS FROM (%s) AS sluice_texts (%s) OFFSET 0) AS sluice_posts",
-		sqltext.ReplaceParams(asQuery(sql), func(n int) string { return fmt.Sprint("sluice_posts.sluice_posted", n) }),
-		strings.Join(typed, ", "), strings.Join(arrays, ", "), strings.Join(names, ", "))
-	return &call, nil
+	rows, err := sqltext.Parse(fmt.Sprintf("SELECT %s FROM ROWS FROM (%s) AS sluice_texts (%s) OFFSET 0", strings.Join(typed, ", "), strings.Join(arrays, ", "), strings.Join(names, ", ")))
+	if err != nil {
+		return nil, err
+	}
+	sql = sqltext.ReplaceParams(sql, func(n int) string { return fmt.Sprint("sluice_posts.sluice_posted", n) })
+	call.SQL, err = fromPosts(sql, tree.Subquery(rows[0].Stmt.GetSelectStmt(), "sluice_posts"))
+	return &call, err
 }
 
-// asQuery returns an INSERT of one row so that it ends with a select list.
-func asQuery(sql string) string {
-	var previous, before, opening, last sqltext.Token
-	depth := 0
-	for t := sqltext.Scan(sql, 0); t.Kind != sqltext.End && sql[t.Start:t.End] != ";"; previous, t = t, sqltext.Scan(sql, t.End) {
-		switch last = t; sql[t.Start:t.End] {
-		case "(":
-			if depth++; depth == 1 {
-				before, opening = previous, t
-			}
-		case ")":
-			depth--
+// fromPosts returns an INSERT of one row, with that row computed for each of some FROM item's.
+func fromPosts(sql string, from *pg.Node) (string, error) {
+	statements, err := sqltext.Parse(sql)
+	if err != nil {
+		return "", err
+	}
+	var source *pg.SelectStmt
+	if len(statements) == 1 {
+		source = statements[0].Stmt.GetInsertStmt().GetSelectStmt().GetSelectStmt()
+	}
+	if source == nil || len(source.ValuesLists) > 1 {
+		return "", sqlerr.New(sqlerr.CodeInternal, "code has posted a statement that is no insert of one row")
+	}
+	for _, row := range source.ValuesLists {
+		for _, value := range row.GetList().Items {
+			source.TargetList = append(source.TargetList, tree.Target("", value))
 		}
 	}
-	if strings.EqualFold(sql[before.Start:before.End], "VALUES") {
-		return sql[:before.Start] + " SELECT " + sql[opening.End:last.Start]
-	}
-	return sql[:last.End]
+	source.ValuesLists, source.FromClause = nil, []*pg.Node{from}
+	return tree.Print(statements[0].Stmt)
 }
