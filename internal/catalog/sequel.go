@@ -34,7 +34,7 @@ func (c *Catalog) Sequel(start Written, posts bool) (lines []string) {
 			}
 		}
 		for _, x := range r.refers {
-			if w.Kinds&Insert != 0 || moves || c.changesAny(r, x.Columns, w.asTable()) {
+			if w.Kinds&Insert != 0 || !slices.Contains(w.Path, x.OID) && (moves || c.changesAny(r, x.Columns, w.asTable())) {
 				add("Lock the parents in %s, for %s", x.To.Table.Name, x.Name)
 			}
 		}

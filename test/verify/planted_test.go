@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{{
 	eightShards + "--duration 2s", []history.Check{history.TornSum, history.Snapshot},
 }, {
 	"the notes of global keys are thrown away",
-	"internal/gateway/globalkey/check.go", "a.keepEntries(entries)", "a.keepEntries(entries[:0])",
+	"internal/gateway/globalkey/agenda.go", "a.keepEntries(entries)", "a.keepEntries(entries[:0])",
 	threeShards, []history.Check{history.Keys},
 }, {
 	"a new child does not lock its parent",
