@@ -26,8 +26,6 @@ Two things stay apart. One unique key is claimed after another, or two writers o
 
 A plain insert also asks for its notes in its own batch. An update does not: a second part in its batch would have it take a snapshot of all shards, and conflict more.
 
-FIGURES
-
 ## What is not done
 
 The plan was one queue that also runs the keys within shards, whenever a write has both an action and a key across shards. A setting would switch PostgreSQL's own triggers off for that statement. That would replace `overtaken.go`, `paths.go`, `Overtaking`, `Link` and `agenda.ahead`, and close `action-is-checked-early`. It is not built, so each shard's own queue, the agenda, the turns of calls and the deferred events are still apart.
