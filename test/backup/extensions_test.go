@@ -22,7 +22,7 @@ var mapTables = []string{
 	"SELECT create_distributed_table('places', 'id'), create_distributed_table('zones', 'id'), create_reference_table('coasts')",
 	"INSERT INTO zones SELECT g, ST_Buffer(ST_Point(g / 2.0, 46 + g / 3.0, 4326), 0.4) FROM generate_series(1, 20) g",
 	"INSERT INTO coasts VALUES (1, 'SRID=4326;LINESTRING(1 47, 9 53)')",
-	"CREATE INDEX ON places USING ivfflat ((taste::halfvec(3)) halfvec_cosine_ops) WITH (lists = 2)",
+	"CREATE INDEX ON places USING ivfflat (taste vector_cosine_ops) WITH (lists = 2)",
 	"INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (990001, '+proj=merc +lon_0=5 +datum=WGS84')",
 	"UPDATE places SET taste = taste + '[1,1,1]', spot = ST_Translate(spot, 0.1, 0) WHERE id % 50 = 0",
 	"ANALYZE places, zones",
@@ -36,7 +36,7 @@ const (
 var mapQueries = []string{
 	"SET hnsw.ef_search = 400; SET ivfflat.probes = 2; SET enable_seqscan = off", nearestTaste, nearestSpot,
 	"SELECT id FROM places WHERE id <> 7 ORDER BY taste <-> (SELECT taste FROM places WHERE id = 7) LIMIT 5",
-	"SELECT id FROM places ORDER BY taste::halfvec(3) <=> '[1,2,3]' LIMIT 3",
+	"SELECT id FROM places ORDER BY taste <=> '[1,2,3]' LIMIT 3",
 	"SELECT owner, avg(taste)::halfvec(3), count(DISTINCT taste) FROM places GROUP BY 1 ORDER BY 1",
 	"SELECT z.id, count(*), min(p.id) FROM zones z JOIN places p ON ST_Contains(z.area, p.spot) GROUP BY 1 ORDER BY 1",
 	"SELECT a.id, b.id FROM zones a JOIN zones b ON a.area && b.area AND a.id < b.id ORDER BY 1, 2",
