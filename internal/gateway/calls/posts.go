@@ -66,7 +66,8 @@ func (b *Batch) One(row int) *shardwire.Call {
 func (b *Batch) All(cat *catalog.Catalog, sql string) (*shardwire.Call, error) {
 	call := *b.Site
 	call.Types = slices.Repeat([]uint32{pgtype.TextArrayOID}, len(call.Types))
-	var arrays, names, typed []string
+	var arrays, names []string
+	var typed []*pg.Node
 	for i, oid := range b.Site.Types {
 		column := make([][]byte, len(b.Rows))
 		for n, row := range b.Rows {
@@ -76,18 +77,22 @@ func (b *Batch) All(cat *catalog.Catalog, sql string) (*shardwire.Call, error) {
 		if !cat.IsSettled(oid) || slices.ContainsFunc(column, func(value []byte) bool { return value == nil }) {
 			oid = cat.BaseType(oid)
 		}
-		cast, err := castTo(cat, oid)
-		if err != nil {
-			return nil, err
+		as := cat.TypeName(oid)
+		if t := cat.TypeByOID(oid); t != nil {
+			as = catalog.Name{Schema: t.Schema, Name: t.Name}
+		} else if as.Name == "" {
+			return nil, ErrAnonymous
 		}
 		name := fmt.Sprint("sluice_posted", i+1)
-		arrays, names, typed = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d)", i+1)), append(names, name), append(typed, name+cast+" AS "+name)
+		arrays, names = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d)", i+1)), append(names, name)
+		typed = append(typed, tree.Target(name, tree.Cast(tree.Ref(name), as.Schema, as.Name)))
 		call.Values = append(call.Values, new(sqltext.Array(column)))
 	}
-	rows, err := sqltext.Parse(fmt.Sprintf("SELECT %s FROM ROWS FROM (%s) AS sluice_texts (%s) OFFSET 0", strings.Join(typed, ", "), strings.Join(arrays, ", "), strings.Join(names, ", ")))
+	rows, err := sqltext.Parse(fmt.Sprintf("SELECT FROM ROWS FROM (%s) AS sluice_texts (%s) OFFSET 0", strings.Join(arrays, ", "), strings.Join(names, ", ")))
 	if err != nil {
 		return nil, err
 	}
+	rows[0].Stmt.GetSelectStmt().TargetList = typed
 	sql = sqltext.ReplaceParams(sql, func(n int) string { return fmt.Sprint("sluice_posts.sluice_posted", n) })
 	call.SQL, err = fromPosts(sql, tree.Subquery(rows[0].Stmt.GetSelectStmt(), "sluice_posts"))
 	return &call, err

@@ -181,11 +181,11 @@ func (p *poster) flush() error {
 
 func (p *poster) runBatch(b *calls.Batch) error {
 	if len(b.Rows) > 1 && len(b.Site.Types) > 0 && !routine.NamesOwnTable(b.Site.SQL) {
-		call, err := b.All(p.run.env.Catalog, p.run.env.forCaller(b.Site).spellOut(b.Site))
-		if err == nil {
+		// What cannot be rewritten still runs as it was written.
+		if call, err := b.All(p.run.env.Catalog, p.run.env.forCaller(b.Site).spellOut(b.Site)); err == nil {
 			_, err = p.serveOne(0, call)
+			return err
 		}
-		return err
 	}
 	for row := range b.Rows {
 		if _, err := p.serveOne(0, b.One(row)); err != nil {

@@ -46,6 +46,15 @@ UPDATE t SET k = k + 1000 WHERE k BETWEEN 20 AND 29
 COMMIT
 SELECT op, who, old, new FROM audit
 
+-- Values keep their types.
+CREATE TABLE typed (k int, c char(2), b bit(3), cs char(2)[], q "char", d short)
+CREATE TABLE spelled (k int, what text)
+sluice: SELECT create_distributed_table('typed', 'k'), create_distributed_table('spelled', 'k')
+CREATE FUNCTION spell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO spelled VALUES (NEW.k + 1, concat_ws('|', NEW.c, NEW.b, NEW.cs, NEW.q, pg_typeof(NEW.d))); RETURN NULL; END $$
+CREATE TRIGGER spell AFTER INSERT ON typed FOR EACH ROW EXECUTE FUNCTION spell()
+INSERT INTO typed SELECT g, left('US', g), B'101', '{DE,F}', 'q', 'd' FROM generate_series(1, 6) g
+TABLE spelled
+
 -- These could tell that a post comes late, and so wait for each.
 CREATE TABLE seen (k int PRIMARY KEY, n bigint)
 CREATE TABLE parent (k int PRIMARY KEY)
