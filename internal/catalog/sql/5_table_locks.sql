@@ -14,7 +14,7 @@ END $$;
 
 -- The OIDs by which gateways' claims may know a locked relation: its own and its ancestors'. It is null if it has just been renamed,
 -- and empty if it has been dropped or is newer than the snapshot. A relation that no claim names gets a number that stands for it on this shard.
-CREATE FUNCTION sluice.claimed_as(relation oid) RETURNS bytea LANGUAGE plpgsql STABLE STRICT :PRIVILEGED SET enable_seqscan = off AS $$
+CREATE FUNCTION sluice.claimed_as(relation oid) RETURNS bytea LANGUAGE plpgsql STABLE STRICT :PRIVILEGED :BY_INDEX AS $$
 DECLARE
   claimed bytea;
   private CONSTANT bytea := int4send(relation::integer # (1 << 31));

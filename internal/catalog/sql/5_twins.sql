@@ -1,10 +1,11 @@
 -- The hidden copies of a table that is changing its placement; see package twin.
 
 -- All that decides how a table's rows lie in its files. The rows of a twin have nulls for dropped columns, whose types so do not matter.
-CREATE FUNCTION pg_sluice.row_layout(target oid) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT string_agg(CASE WHEN attisdropped THEN '' ELSE concat_ws(' ', quote_ident(attname), atttypid, atttypmod, attcollation) END, ',' ORDER BY attnum)
-  FROM pg_attribute WHERE attrelid = target AND attnum > 0;
-$$;
+CREATE FUNCTION pg_sluice.row_layout(target oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT string_agg(CASE WHEN attisdropped THEN '' ELSE concat_ws(' ', quote_ident(attname), atttypid, atttypmod, attcollation) END, ',' ORDER BY attnum)
+    FROM pg_attribute WHERE attrelid = target AND attnum > 0);
+END $$;
 
 -- Each index, with all that decides its contents. Equal ones are numbered.
 CREATE FUNCTION pg_sluice.index_layouts(target oid) RETURNS TABLE (index oid, layout text, number bigint) LANGUAGE sql STABLE AS $$
@@ -16,19 +17,22 @@ CREATE FUNCTION pg_sluice.index_layouts(target oid) RETURNS TABLE (index oid, la
 $$;
 
 -- What a move relies on. A new file stands for TRUNCATE and rewrites, which fire no trigger. Types decide the texts of rows.
-CREATE FUNCTION pg_sluice.facts(target oid) RETURNS text[] LANGUAGE sql STABLE AS $$
-  WITH RECURSIVE used (type) AS (
+CREATE FUNCTION pg_sluice.facts(target oid) RETURNS text[] LANGUAGE plpgsql STABLE :BY_INDEX AS $$
+DECLARE
+  used CONSTANT oid[] := ARRAY(WITH RECURSIVE types (type) AS (
     SELECT reltype FROM pg_class WHERE oid = target
-    UNION SELECT part FROM used JOIN pg_type t ON t.oid = type, LATERAL (
+    UNION SELECT part FROM types, LATERAL (SELECT * FROM pg_type WHERE oid = type OFFSET 0) t, LATERAL (
       SELECT unnest(ARRAY[typbasetype, typelem]) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
-      UNION ALL SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) AS parts (part) WHERE part >= 16384)
-  SELECT ARRAY[concat(ROW(oid::regclass, relfilenode, relowner, sluice.shard_count())),
+      UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = type UNION ALL SELECT rngsubtype FROM pg_range WHERE rngmultitypid = type) AS parts (part)
+    WHERE part >= 16384) TABLE types);
+BEGIN
+  RETURN (SELECT ARRAY[concat(ROW(oid::regclass, relfilenode, relowner, sluice.shard_count())),
       ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target ORDER BY 1)::text]
-    || ARRAY(SELECT concat(ROW(typrelid, pg_sluice.row_layout(typrelid))) FROM used JOIN pg_type t ON t.oid = type WHERE typrelid <> 0)
-    || ARRAY(SELECT concat(ROW(e.oid, enumlabel)) FROM used JOIN pg_enum e ON enumtypid = type)
+    || ARRAY(SELECT concat(ROW(typrelid, pg_sluice.row_layout(typrelid))) FROM pg_type t WHERE t.oid = ANY (used) AND typrelid <> 0)
+    || ARRAY(SELECT concat(ROW(e.oid, enumlabel)) FROM pg_enum e WHERE enumtypid = ANY (used))
     || ARRAY(SELECT concat(ROW(t.oid, tgenabled)) FROM pg_trigger t WHERE tgrelid = target AND tgfoid = to_regproc('pg_sluice.logs_changes'))
-  FROM pg_class WHERE oid = target;
-$$;
+  FROM pg_class WHERE oid = target);
+END $$;
 
 -- A twin is indexed by this if its table has no key. Its callers all have the same settings.
 CREATE FUNCTION sluice.fingerprint(r anyelement) RETURNS bigint LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -336,14 +340,15 @@ BEGIN
 END $$;
 
 -- DROP TRIGGER would keep the table's users out. The update makes backends read its triggers again.
-CREATE FUNCTION pg_sluice.stop_logging(target oid) RETURNS void LANGUAGE sql AS $$
+CREATE FUNCTION pg_sluice.stop_logging(target oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
   WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.logs_changes'::regproc RETURNING oid),
     freed AS (DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone))
   UPDATE pg_class SET relname = relname WHERE oid = target AND EXISTS (TABLE gone);
-$$;
+END $$;
 
 -- Puts a twin's rows in the place of its table's, or of its key's entries.
-CREATE FUNCTION sluice.swap_twin(twin name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.swap_twin(twin name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 DECLARE
   t sluice.twins;
 BEGIN

@@ -19,6 +19,9 @@ import (
 
 // checkDefaults looks for a time that the statement has put into a default of r.
 func (c *change) checkDefaults(old, r *catalog.Relation) error {
+	if old == r {
+		return nil
+	}
 	for _, column := range r.Columns {
 		fixed := c.after.ReadsClock(column.Type) && strings.Contains(column.Default, "'") && !catalog.MentionsClock(column.Default)
 		if fixed && (old == nil || !slices.ContainsFunc(old.Columns, func(was catalog.Column) bool { return was.Default == column.Default })) {

@@ -22,6 +22,8 @@ type weight struct {
 	unweighed int
 	// lasting is what dropping all statements has left, which is the plans of stored code.
 	lasting uint64
+	// excused is the backend's memory that was found to be something else, such as its caches of a large schema.
+	excused int
 }
 
 // noteRun is called before a prepared statement's run, counted from 1.
@@ -38,11 +40,14 @@ func (b *Backend) limitPlans() error {
 		return nil
 	}
 	// Asking takes a millisecond or more, and most backends are too small to be worth it.
-	if w.unweighed = 0; b.privateMemory() <= maxPlanBytes {
+	w.unweighed = 0
+	memory := b.privateMemory()
+	if memory <= w.excused+maxPlanBytes {
 		return nil
 	}
 	size, err := b.weighPlans()
 	if err != nil || size <= w.lasting+maxPlanBytes {
+		w.excused = max(memory-int(size), 0)
 		return err
 	}
 	b.statements.reset()
