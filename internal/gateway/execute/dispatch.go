@@ -86,7 +86,9 @@ const fewRows = 8
 
 // targets returns the shards of a step. They are valid until the next call of resolve.
 func (d routed) targets(e *execution, step *physical.Step) []target {
-	if d.Within == nil {
+	if d.Within == nil && !e.inWrite(step) {
+		return e.run.resolve(e.run.routeOf(step))
+	} else if d.Within == nil {
 		return e.shardsOf(step)
 	}
 	route := physical.Route{Keys: slices.Clone(d.Within.Keys)}

@@ -55,6 +55,7 @@ type fakeShards struct {
 	batches []txn.Batch
 }
 
+func (f *fakeShards) Serializable() bool   { return false }
 func (f *fakeShards) ReadsCommitted() bool { return f.readsCommitted }
 func (f *fakeShards) Record()              {}
 func (f *fakeShards) BeginWrite()          {}

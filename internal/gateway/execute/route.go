@@ -3,6 +3,7 @@ package execute
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"unsafe"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -121,6 +122,23 @@ func (r *Run) resolve(route *physical.Route) []target {
 		r.env.near = r.targets[0].shard + 1
 	}
 	return r.targets
+}
+
+// routeOf returns a step's Route. Under SERIALIZABLE a short Range becomes a list of keys, since a read that names none conflicts with every write to its table.
+func (r *Run) routeOf(step *physical.Step) *physical.Route {
+	if step.Range == nil || !r.env.txn.Serializable() {
+		return &step.Route
+	}
+	least, knowsLeast := r.params.integer(&step.Range.Least)
+	most, knowsMost := r.params.integer(&step.Range.Most)
+	if !knowsLeast || !knowsMost || most < least || uint64(most)-uint64(least) >= shardwire.MaxKeys {
+		return &step.Route
+	}
+	route := new(physical.Route)
+	for n := range most - least + 1 {
+		route.Keys = append(route.Keys, physical.Key{Value: physical.Value{Text: strconv.FormatInt(least+n, 10), Type: pgtype.Int8OID}, Column: step.Range.Column})
+	}
+	return route
 }
 
 // anyShard is the session's, unless that is out of service.

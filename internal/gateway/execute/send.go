@@ -22,6 +22,7 @@ type transaction interface {
 	Started() bool
 	Reached(shard int) bool
 	ReadsCommitted() bool
+	Serializable() bool
 	Record()
 	BeginWrite()
 	Savepoint(name string) error

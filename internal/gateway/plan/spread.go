@@ -434,6 +434,9 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
 	}
+	if f.scattered && step.Route.All && step.Dispatch == nil && step.Effect == shardwire.Reads {
+		step.Range = b.keyRange(bound, t)
+	}
 	if !f.scattered && b.joinCommit(f.node) {
 		b.rewritten = true
 	}

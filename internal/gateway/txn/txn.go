@@ -150,6 +150,9 @@ func (t *Txn) Reached(shard int) bool {
 	return t.core.Reached(shard)
 }
 
+// Serializable reports whether the transaction's reads will be certified.
+func (t *Txn) Serializable() bool { return t.options.Serializable }
+
 // ReadsCommitted reports whether each statement has a snapshot of its own, or may come to have.
 func (t *Txn) ReadsCommitted() bool {
 	if t.Started() {

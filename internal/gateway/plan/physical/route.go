@@ -20,3 +20,9 @@ type Key struct {
 	Array  bool
 	Column shardkey.Type
 }
+
+// KeyRange is the integers from one value to another, both included.
+type KeyRange struct {
+	Least, Most Value
+	Column      shardkey.Type
+}
