@@ -31,6 +31,10 @@ Two transactions that each read what the other writes meet as pending entries. I
 - A cursor that is open or was closed early counts in full.
 - An autocommit statement that reads rows without locking them, and writes, no longer follows concurrent updates. It takes a snapshot and is certified.
 
+## Ranges of shard keys
+
+`WHERE id BETWEEN 7 AND 16` named no key, and so conflicted with every write to its table. A range of integer keys now runs as the list of those keys, if it has 256 at most. Ranges in the certifier would cover more, but a write is known there only by its key's hash. At other levels the read still goes to all shards.
+
 ## What went wrong
 
 The first version withdrew the home's pending entry and entered a new one for the decision. A snapshot that had skipped the first then took it for aborted, and went on to read the old row. Every test on a real cluster passed. The simulation found it in 2 of 40,000 schedules. The entry is now decided in place.
