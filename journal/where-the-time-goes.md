@@ -12,6 +12,7 @@ One machine cannot answer these. There a round trip takes microseconds, links ne
 4. Which transactions and machines are last, and why?
 5. Admission was changed while these were measured. Does it still collapse?
 6. Only a model has shown that the gates now notice an open loop on many cold shards, and primaries have left weak machines only on one machine. Do both hold for ten minutes?
+7. Epochs now grow with the round trip, hot rows cut all their shards' epochs short, and a gate has a window for each machine. None of these shows on one machine. What do they change?
 
 ## The table
 
