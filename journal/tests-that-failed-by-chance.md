@@ -17,3 +17,4 @@ Several tests failed now and then on a machine at a load of about 200. Most were
 | `ShardServesWhileItsFormerPrimaryReadsItsFiles` | Test | The machine was too quick. It read the test's 16 GB of holes at 35 GB/s, within the second that a fence waits, so the former primary rightly won. The test now measures that speed, and makes three seconds' worth. |
 | `WriterCommitsAcrossLocksThatDoNotCount` | Unknown | "The transaction's snapshot has expired", once, on a machine 2.3 times slower than its weights. By reading, that takes a gateway that the oracle has not heard for 3 s, a new oracle that has not heard it within 0.5 s, or a new term. The logs were lost, so a failed test now prints its nodes' warnings. A slow machine also runs fewer tests at once. |
 | `FilesThatPostgresRemovesAreNotMissed` | Test | Each look for the removed files opened a connection to every database, and closed none. A long wait so ended in "too many clients". It now opens them once. |
+| `RollbackThatACrashTakesBackRaisesNoAlarm` | Test | It asked for the WAL writer straight after a promotion, before that had started. It and two like it now wait for that process. |

@@ -68,7 +68,7 @@ func TestUnloggedFileGoesWhateverItsNumber(t *testing.T) {
 	a.promote(2)
 	a.sql("CREATE TABLE old AS SELECT generate_series(1, 2000) v; CREATE INDEX i ON old (v)")
 	a.checkpoint()
-	check(syscall.Kill(must(strconv.Atoi(a.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'"))), syscall.SIGSTOP))
+	check(syscall.Kill(a.walWriter(), syscall.SIGSTOP))
 	leftover := dataDir + "/" + must(query(a.ctx, a.session(), "BEGIN; CLUSTER old USING i; SELECT pg_relation_filepath('old')"))[0]
 	a.Stop(0)
 	if must(a.root.Stat(leftover)).Size() == 0 {

@@ -258,7 +258,7 @@ func TestRollbackThatACrashTakesBackRaisesNoAlarm(t *testing.T) {
 			o := smallOptions(t)
 			o.Replicated = replicated
 			a := primaryWith(t, o)
-			writer, session := must(strconv.Atoi(a.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'"))), a.session()
+			writer, session := a.walWriter(), a.session()
 			file := dataDir + "/" + must(query(a.ctx, session, "BEGIN; CREATE TABLE t AS SELECT generate_series(1, 3000) v; SELECT pg_relation_filepath('t')"))[0]
 			a.checkpoint()
 			check(a.search.tracker.Save())
@@ -277,4 +277,13 @@ func TestRollbackThatACrashTakesBackRaisesNoAlarm(t *testing.T) {
 			check(errors.Join(a.Vouch(a.ctx), a.Damage()))
 		})
 	}
+}
+
+// walWriter returns that process's id. It starts after a promotion, while clients are already served.
+func (m *member) walWriter() (pid int) {
+	check(poll(m.ctx, func() (bool, error) {
+		pid = must(strconv.Atoi(m.sql("SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE backend_type = 'walwriter'")))
+		return pid != 0, nil
+	}))
+	return pid
 }

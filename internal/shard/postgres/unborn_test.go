@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"strconv"
 	"syscall"
 	"testing"
 )
@@ -14,7 +13,7 @@ func TestFileThatTheLogNeverHeardOfJoinsNoLaterTable(t *testing.T) {
 	a.checkpoint()
 	a.sql("BEGIN; SELECT pg_logical_emit_message(true, 'flush', ''); COMMIT")
 	check(b.follow(a, 3))
-	writer := must(strconv.Atoi(a.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")))
+	writer := a.walWriter()
 	check(syscall.Kill(writer, syscall.SIGSTOP))
 	leftover := must(query(a.ctx, a.session(), "BEGIN; CLUSTER old USING i; SELECT pg_relation_filepath('old')"))[0]
 	a.Stop(0)
