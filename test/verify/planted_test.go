@@ -324,8 +324,8 @@ func (b plantedBug) overlay(t *testing.T) string {
 	dir := t.TempDir()
 	replaced := map[string]string{}
 	b.plant(t, dir, replaced)
-	if pace, ok := map[string]string{unflushedCommits: "min(max(share, 1), 1)", flushedCommits: "min(max(share, 0), 0)"}[b.name]; ok {
-		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max(share, 0), 1)", new: pace}.plant(t, dir, replaced)
+	if pace, ok := map[string]string{unflushedCommits: "min(max((roomy-spare)/(roomy-tight), 1), 1)", flushedCommits: "min(max((roomy-spare)/(roomy-tight), 0), 0)"}[b.name]; ok {
+		plantedBug{file: "internal/shard/primary/pace.go", old: "min(max((roomy-spare)/(roomy-tight), 0), 1)", new: pace}.plant(t, dir, replaced)
 	}
 	return writeOverlay(t, dir, replaced)
 }
