@@ -33,7 +33,7 @@ Microseconds in a loop on one busy server, best of three:
 
 ## Figures
 
-An insert of 400 rows, each of which writes an audit row, takes 40 ms where PostgreSQL takes 6.5 ms: 6.2 times as long, down from about 450 times. That is one run (the best of its turns), on 4 shards without replicas, on 3 cores that tests shared.
+An insert of 400 rows, each of which writes an audit row, took 6.2 and 6.6 times as long as on PostgreSQL in two runs (40 and 26 ms), down from about 450 times. It took 10 times the CPU. Each run gives the best of its turns, on 4 shards without replicas, on 3 cores that tests shared. The aim of 5 is not met there.
 
 ## What still waits
 
