@@ -26,7 +26,7 @@ Two things stay apart. One unique key is claimed after another, or two writers o
 
 A plain insert also asks for its notes in its own batch. An update does not: a second part in its batch would have it take a snapshot of all shards, and conflict more.
 
-**The gain is small so far.** With 8 clients on 3 shared cores, an insert under 2 unique and 2 foreign keys takes 26 times PostgreSQL's time and 19 times its CPU (one run), where the last release took 28 times its time on four idle cores. That load is bound by CPU, and waves save only round trips. They were not timed over a slow network.
+**No gain in throughput.** With 8 clients on 3 shared cores, an insert under 2 unique and 2 foreign keys takes 26 times PostgreSQL's time and 19 times its CPU (one run), where the last release took 28 and 16 times on other cores. That load is bound by CPU, and waves save only round trips. They were not timed over a slow network.
 
 ## What is not done
 
