@@ -8,7 +8,7 @@
 
 PostgreSQL does not check a key that was `NOT VALID`. So shards are told that it is, and the gateway checks it afterwards, as for a new one.
 
-Most of those 26 s went into work that a widening does not need. Equal integers are spelled alike in any width, so no reference can break, and the entries of global keys stay right. If a statement only changes integer types, the check is left out, and the table of entries is renamed for the key's new id. A key with an expression is still built anew, since its values may depend on the width.
+Most of those 26 s went into work that a widening does not need. Equal integers are spelled alike in any width, so no reference can break, and the entries of global keys stay right. If a statement only changes integer types, the check is left out, and the table of entries is renamed for the key's new id. A key with an expression is still built anew, since its values may depend on the width. The new way has not been timed.
 
 A key that a `DO` block adds gets `NOT VALID` in the block's text, and is checked when the block has ended. Before, a block with `WHEN OTHERS` could swallow a shard's false violation. A real one is now refused there, since the handler has had no chance.
 
@@ -30,6 +30,18 @@ It does not work after autocommit, since the backend has gone. That needs the no
 ## Functions of one key, and views
 
 A view that calls such a function for other shards' keys is taken apart, so that its calls can be handed to the gateway. In `FROM` a function stands in that returns the gateway's rows. An `INSERT` that an `INSTEAD OF` trigger does was refused only because the view's tables were counted as written.
+
+## River and pg-boss
+
+Their own tests ran on three unreplicated shards of PostgreSQL 15, on three crowded cores, at `READ COMMITTED`. One call of `create_distributed_table` on the job table's `id` was added to each one's migrations. pg-boss's tests were also kept from creating a database, and given longer timeouts. The build had the changes above but for those to `lastval`, functions and views, and the first version of writes in `WITH`. Each suite ran once, and not on a plain PostgreSQL beside it.
+
+| Tests | Passed | Failed |
+| --- | --- | --- |
+| River 0.26, its driver for pgx | 224 | `JobSchedule/BasicScheduling`, which expects an order from a query without `ORDER BY` |
+| River's `Test_Client` | 227 | `Reindexer` waits 3 s for two runs of `REINDEX CONCURRENTLY`, which took 2 s each. The test of debounced notifications got one too many; slow inserts are the likely cause, which was not confirmed. |
+| pg-boss 10.4, 12 of its files | 63 | None. The run was ended after four minutes, since each test installs the schema anew. |
+
+The counts include the tests that only hold others. Next, run all three in full on a quiet machine.
 
 ## Not built
 

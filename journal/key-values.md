@@ -34,4 +34,4 @@ Each partition has its own entries, so a row's partition must be known before it
 
 A column for each key of each partition would pass PostgreSQL's limit of 1,664 at about 130 of pg-boss's queues. So keys that hold the same values share their columns, and one column says which of them is the row's.
 
-A condition is described only for a partition directly under the root, and not for the default one, which is tried last. Any other would go stale without its own table changing. So subpartitions are still refused. So is a key whose column a trigger sets: the trigger would have to run before the row's shard is known.
+A condition is described only for a partition directly under the root, and not for the default one, which is tried last. Any other would go stale without its own table changing. So subpartitions are still refused. Partitions by an expression are too: describing those [ran users' code as the superuser](bugs/partition-bound-runs-key-as-superuser.md). So is a key whose column a trigger sets: the trigger would have to run before the row's shard is known.
