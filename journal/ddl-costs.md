@@ -40,6 +40,32 @@ The digest of owners served to notice a `REASSIGN OWNED` in dynamic SQL. That no
 | Keep the parsed variants of a body | Chosen. It changes no result. |
 | Start from the transaction's last private catalog | Chosen. The types' OIDs and the commit then derive nothing. |
 
+## Results
+
+Four shards of one member shared three crowded cores, so only ratios count. Each line is one run of each build.
+
+| | Before | After |
+| --- | --- | --- |
+| `CREATE TABLE`, best of 15, ms | 71 | 29 |
+| `create_distributed_table` | 62 | 40 |
+| `ADD COLUMN`, while it still took notes | 81 | 36 |
+| `CREATE INDEX` | 43 | 24 |
+| `DROP TABLE` | 51 | 27 |
+| A new partition | 73 | 40 |
+| The longest wait of one writer while a table with 50 partitions gets another shard key, s | 2.8 | 1.5 |
+
+Making, placing, altering, indexing and dropping a table then took 34 times PostgreSQL's time, and 56 times beside 2,000 tables. A partition took 37 times. **The goal of 15 is missed.** Later changes are not in these ratios, nor in the first six lines: fewer round trips, and two costs that showed only beside many tables. `sluice.claimed_as` was planned at each call, and a backend with large caches had its plans weighed again and again, for 25 ms each time.
+
+A new text takes the gateway some milliseconds, a fifth each in copying, walking and printing trees. A copy by our own reflection was no faster than the library's (38 µs both), and was dropped.
+
+## Left open
+
+- Each command of a `DO` block with DDL still looks at every table, as do an `ADD COLUMN` that may run users' code and `SET SCHEMA`. The block's digest could cover only the names that any shard touched.
+- A new function, view or trigger has the placement guards of all distributed tables checked.
+- Where stored code can reach a changed table, the gateway derives its whole catalog, once for the statement.
+- The other shards begin only when shard 0 has described the change.
+- The oracle's 10,000 statements have not been run yet. The longest run had 300, on PostgreSQL 15, at about a second each on crowded cores. At that pace a test of 2,000 would pass the runner's 30 minutes.
+
 ## The oracle
 
 `test/incremental` draws DDL from some 130 templates, alone, in transactions, after savepoints and in blocks. After each commit every shard reconciles and describes everything, and must find nothing to change. A catalog that has followed each change must equal one read at once, in every field, and the one before must be as it was.

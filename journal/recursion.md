@@ -17,6 +17,10 @@ The first term is gathered once and put back as an input. Running it twice would
 
 The other conditions, such as a bound on the depth, are ignored, so the superset can be far too large. After 100 levels, or once the rows would not fit in `sluice.gather_memory`, the stage gathers the table as before, on the same snapshot. A list of 50,000 links thus costs 100 round trips more than it did.
 
+## Checks
+
+1,101 drawn recursive queries, over trees and edges with cycles and nulls, gave the same rows on distributed tables as on plain ones. The gain has not been timed.
+
 ## Not covered
 
 A walk through two tables, an outer join in the term, a recursive query in a write, and one that depends on an outer row all gather the table.

@@ -92,7 +92,7 @@ The present version's figures are in [the manual](../docs/placement.md). With ot
 ## Left open
 
 - The switch's pause is about half a second of processor time on catalogs, spread over dozens of functions. Where `sluice verify` had ten times the work that three cores could do, it took 5 to 14 s, with its wait for the schema's lock. That load's own migrations took as long. The other shards could run the statement beside shard 0, and not after it, which would save about a third.
-- A partitioned table's leaves are followed and swapped one after another, so the pause grows with their number. That is not measured.
+- A partitioned table's leaves are followed and swapped one after another, so the pause grows with their number. With 50 it was [1.5 s](ddl-costs.md#results).
 - Reading, dealing and writing take turns. The gateway could deal one round while the shards do the next.
 - A split ends a move, which could begin again by itself.
 - A reference table can be made online only as part of a `SELECT` that has one of the three calls.
