@@ -147,3 +147,42 @@ func TestDDLThatHasReadStraysIsRunAgain(t *testing.T) {
 	finish()
 	s.RunEach("RESET lock_timeout", "ALTER TABLE t ADD w int")
 }
+
+// The deletion waits for the DDL, that for the writer, and the writer for the deletion.
+func TestADeadlockThroughTheDeletionIsFound(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s, writer, migrator := c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)
+	s.RunEach("CREATE TABLE venues (id int PRIMARY KEY)", "SELECT create_reference_table('venues')", "INSERT INTO venues VALUES (1), (2)",
+		"CREATE TABLE t (k int PRIMARY KEY, venue int REFERENCES venues, v int)", "SELECT create_distributed_table('t', 'k')",
+		"INSERT INTO t SELECT generate_series(1, 99), 1, 0")
+	finish := c.SplitAndHold(t, 0)
+	// The first scan has the gateway learn of the split.
+	s.Want("99", "SELECT count(*) FROM t")
+	migrator.Run("BEGIN; CREATE TABLE older ()")
+	writer.Run("BEGIN; UPDATE t SET v = 1 WHERE k > 0")
+	id := migrator.ID()
+	migrated := migrator.Start("ALTER TABLE t ADD note text; COMMIT")
+	s.AwaitBlocked(id)
+	writer.Fails("40001", "DELETE FROM venues WHERE id = 2")
+	writer.Run("ROLLBACK")
+	_, err := migrated()
+	testcluster.Check(t, err)
+	finish()
+	s.Want("99|0|0", "SELECT count(*), sum(v), count(note) FROM t")
+}
+
+// Such keys lie outside their pages, so a piece's would together be too long for one value.
+func TestTheDeletionListsLongKeysByTheirHashes(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (k text)", "SELECT create_distributed_table('t', 'k')",
+		"INSERT INTO t SELECT g || repeat('é', n) FROM generate_series(10, 49) g, unnest('{0, 127, 128, 100000}'::int[]) n")
+	behind(t, c, 0).Want("t", "SELECT length(keys) < 160 * 257 FROM sluice.list_keys('public.t'::regclass, pg_relation_filenode('public.t'), 0, 512)")
+	split(t, c, 0)
+	s.Want("160|160", "SELECT count(*), count(DISTINCT k) FROM t")
+	for shard := range 2 {
+		behind(t, c, shard).Want("t", "SELECT bool_and(sluice.shard_of(k) = %d) FROM public.t", shard)
+	}
+}

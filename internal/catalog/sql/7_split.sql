@@ -188,7 +188,8 @@ BEGIN
 END $$;
 
 -- Lists the rows in some pages, for the node to hash: PostgreSQL takes ten times as long for that. Each has six bytes in places.
--- In keys a zero byte follows its placing text, which is the byte 255 if that is NULL. The table must still have this file.
+-- In keys a zero byte follows its placing text, which is the byte 255 if that is NULL. For a long text it has the byte 254 and
+-- the hash in hexadecimal digits, which bounds the list by the pages. The table must still have this file.
 CREATE FUNCTION sluice.list_keys(target oid, file oid, first bigint, beyond bigint, OUT places bytea, OUT keys bytea) LANGUAGE plpgsql AS $$
 DECLARE
   dressed pg_class;
@@ -198,8 +199,10 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = format('the table %s has been rewritten', target::regclass);
   END IF;
   dressed := sluice.undress_table(target);
-  EXECUTE format($sql$SELECT string_agg(tidsend(ctid), ''), string_agg(coalesce(textsend(%s), '\xff'), '\x00') || '\x00'::bytea
-    FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)'$sql$, coalesce(sluice.placing_text(target), 'NULL'), target::regclass, first, beyond) INTO places, keys;
+  EXECUTE format($sql$SELECT string_agg(tidsend(ctid), ''), string_agg(CASE WHEN length(key) > 256
+      THEN '\xfe'::bytea || textsend(left(encode(sha256(key), 'hex'), 16)) ELSE coalesce(key, '\xff') END, '\x00') || '\x00'::bytea
+    FROM (SELECT ctid, textsend(%s) AS key FROM ONLY %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)' OFFSET 0) listed$sql$,
+    coalesce(sluice.placing_text(target), 'NULL'), target::regclass, first, beyond) INTO places, keys;
   PERFORM sluice.dress_table(dressed);
 END $$;
 

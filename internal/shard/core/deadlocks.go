@@ -164,6 +164,8 @@ func (c *Core) sendProbe(to *Branch, p shardwire.Probe) {
 func (c *Core) blockers(b *Branch) []*Branch {
 	if b.wait.On.Kind == waits.Row {
 		return []*Branch{c.turns[shardwire.Row(b.wait.On.ID)].holder}
+	} else if b.wait.On == splitResource && c.split.Strays {
+		return c.sweepBlockers()
 	}
 	all := b.search.blockers
 	if len(all) < 2 {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,6 +113,18 @@ func (c *Core) awaitSplit(b *Branch) (held bool, f *Failure) {
 	}
 	c.waits.SetAlarm(&b.wait, deadline)
 	return true, nil
+}
+
+// sweepBlockers returns the DDL whose locks may hold up the deletion, and so all that wait for it.
+// Such a wait starts no search: any cycle through it has a wait of that DDL too.
+func (c *Core) sweepBlockers() (blockers []*Branch) {
+	for b := range c.excluding {
+		if b.txn.work.ChangesSchema && b.wait.On != splitResource {
+			blockers = append(blockers, b)
+		}
+	}
+	slices.SortFunc(blockers, func(a, b *Branch) int { return cmp.Compare(a.age, b.age) })
+	return blockers
 }
 
 // missesShard reports whether r is meant for every shard, by a gateway that does not know of this one's last split.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -53,17 +54,13 @@ var errListing = errors.New("a listing of rows has not as many keys as places")
 
 // choose reads what sluice.list_keys returns.
 func choose(places, keys []byte, isStray func(hash uint64) bool) (strays []pgtype.TID, _ error) {
-	const placeSize, null = 6, "\xff"
+	const placeSize = 6
 	for ; len(places) >= placeSize; places = places[placeSize:] {
 		key, rest, ok := bytes.Cut(keys, []byte{0})
 		if keys = rest; !ok {
 			return nil, errListing
 		}
-		hash := shardkey.NullHash
-		if string(key) != null {
-			hash = shardkey.Sum(key)
-		}
-		if isStray(hash) {
+		if isStray(hashOf(key)) {
 			strays = append(strays, pgtype.TID{BlockNumber: binary.BigEndian.Uint32(places), OffsetNumber: binary.BigEndian.Uint16(places[4:]), Valid: true})
 		}
 	}
@@ -71,4 +68,17 @@ func choose(places, keys []byte, isStray func(hash uint64) bool) (strays []pgtyp
 		return nil, errListing
 	}
 	return strays, nil
+}
+
+// hashOf takes one key of a listing. No text begins with either mark, since UTF-8 has no such bytes.
+func hashOf(key []byte) uint64 {
+	const null, hashed = "\xff", 0xfe
+	if string(key) == null {
+		return shardkey.NullHash
+	} else if len(key) > 0 && key[0] == hashed {
+		if hash, err := strconv.ParseUint(string(key[1:]), 16, 64); err == nil {
+			return hash
+		}
+	}
+	return shardkey.Sum(key)
 }
