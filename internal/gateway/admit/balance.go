@@ -7,8 +7,9 @@ const (
 	lasting = 40
 )
 
-// load is what one line tells of its shard's share of the work.
+// load is what one line tells of its share of the work.
 type load struct {
+	// rate is that of one of its shards.
 	rate    float64
 	waiting int
 	// ailing says that it is congested, and has lately been reported as Ailing. roomy says that it is neither, and has no queue.
@@ -23,11 +24,9 @@ type balance struct {
 	score           int
 }
 
-func (b *balance) observe(d demand, loads []load) {
+func (b *balance) observe(d demand, held int) {
 	follow(&b.queued, float64(d.queued), recentSpan)
 	follow(&b.roaming, float64(d.roaming), recentSpan)
-	// Once refusals have freed the sessions, those may well fill the sound shards.
-	held := heldUp(loads, b.lopsided())
 	if b.roaming > b.queued/4 && (2*held > d.standing || held > 0 && b.lopsided()) {
 		b.score = min(b.score+1, 2*lasting)
 	} else {
@@ -37,8 +36,10 @@ func (b *balance) observe(d demand, loads []load) {
 
 func (b *balance) lopsided() bool { return b.score >= lasting }
 
-// heldUp counts those that wait for shards which ail under no more than their share, if most have room, or are only sound if that is enough.
-func heldUp(loads []load, soundIsEnough bool) (waiting int) {
+// heldUp counts those that wait for shards, or machines, which ail under no more than their share, if most have room.
+func (b *balance) heldUp(loads []load) (waiting int) {
+	// Once refusals have freed the sessions, those may well fill the sound ones.
+	soundIsEnough := b.lopsided()
 	var used, roomy, rate float64
 	for _, l := range loads {
 		if l.rate > 0.1 || l.waiting > 0 {

@@ -3,6 +3,8 @@ package admit
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 const (
@@ -55,6 +57,29 @@ func (t *trips) end() (slow bool) {
 		t.unloaded += drift
 	}
 	return time.Duration(sum/count)-t.unloaded > target
+}
+
+// strains finds the typical level of an interval's reports, which come from all of a machine's shards.
+type strains struct {
+	counts [strain.Saturated + 1]atomic.Int32
+	// last is the level of the latest interval that had any. Only end uses it.
+	last strain.Level
+}
+
+func (s *strains) report(level strain.Level) { s.counts[min(level, strain.Saturated)].Add(1) }
+
+// end returns the median, or the higher of two.
+func (s *strains) end() strain.Level {
+	easy, busy, saturated := s.counts[strain.Easy].Swap(0), s.counts[strain.Busy].Swap(0), s.counts[strain.Saturated].Swap(0)
+	switch {
+	case easy > busy+saturated:
+		s.last = strain.Easy
+	case easy+busy > saturated:
+		s.last = strain.Busy
+	case saturated > 0:
+		s.last = strain.Saturated
+	}
+	return s.last
 }
 
 // wire finds a queue on the way to a shard, which no lock or slow statement explains.

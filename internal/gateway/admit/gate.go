@@ -1,7 +1,7 @@
 // Package admit decides when an attempt may start. It never stops one that has.
 //
-// Shards report how long work has queued for their backends, and whether their processors are
-// saturated, in which case the round trips to them show the queue. So does the time that requests spend on the way. A Gate has one window for each shard, which narrows while that shard is congested.
+// A Gate has one window for each shard, which narrows while work queues for that shard's backends, or on the way there.
+// It has another for each machine, since shards share its processors. That narrows while those are saturated, and round trips show a queue.
 // Attempts that do not fit wait here, where they hold nothing. Arrivals are refused only when a crowd has a
 // long wait ahead and does not shrink, its clients are an open loop (loop.go) or have gathered at a few bad shards
 // (balance.go), and no stall explains it (arrears.go).
@@ -15,9 +15,7 @@ package admit
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -64,23 +62,25 @@ type Gate struct {
 	maxDelay time.Duration
 	bounds   bounds
 	gateways func() int
-	// after is time.AfterFunc, but for tests.
+	machine  func(shard int) int
+	// after is time.AfterFunc, and tell a send, but for tests.
 	after func(time.Duration, func())
-	// lines is by shard. It only grows, under mu.
-	lines atomic.Pointer[[]*line]
-	// ticking says that the end of the interval is scheduled.
-	ticking atomic.Bool
-	mood    atomic.Pointer[mood]
-	// allowance is how many more may be refused in this interval.
-	allowance atomic.Int64
+	tell  func(chan error, error)
 
-	mu       sync.Mutex
+	shards, machines lines
+
+	mu sync.Mutex
+	// ticking says that the end of the interval is scheduled.
+	ticking  bool
 	ticked   time.Time
 	shedding shedding
+	mood     mood
+	// tally has the counts of this interval's demand.
+	tally demand
+	// allowance is how many more may be refused in this interval.
+	allowance int
 	// dazed counts down the intervals after the gateway has been paused.
 	dazed int
-	// mean is how many sessions each line that is short of processors had in the last interval.
-	mean float64
 	// loads is tick's own.
 	loads []load
 }
@@ -95,34 +95,49 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 // ShareWith takes a function that counts the cluster's gateways. It must come before any other call.
 func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
 
+// Locate takes a function that numbers the shards' machines, from zero. It must come before any other call.
+// Without it, each shard has a machine to itself.
+func (g *Gate) Locate(machine func(shard int) int) {
+	g.machine = machine
+	g.fitBounds()
+	for _, m := range g.machines.all() {
+		m.limit = m.rest
+	}
+}
+
 // NewBulk returns a Gate for large results, so that short transactions do not queue behind them.
 func (g *Gate) NewBulk() *Gate {
-	return newGate(g.budget, len(*g.lines.Load()), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
+	bulk := newGate(g.budget, len(g.shards.all()), bulkPatience*g.maxDelay, bounds{floor: 8, rest: 16})
+	bulk.Locate(g.machine)
+	return bulk
 }
 
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
-	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, gateways: func() int { return 1 }}
+	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, shards: lines{first: b}, machines: lines{first: b}}
+	g.gateways, g.machine = func() int { return 1 }, func(shard int) int { return shard }
 	g.after = func(d time.Duration, f func()) { time.AfterFunc(d, f) }
+	g.tell = func(to chan error, verdict error) { to <- verdict }
 	g.shedding = shedding{delay: float64(maxDelay) / float64(interval), calm: true}
-	g.mood.Store(new(g.shedding.mood()))
-	g.lines.Store(new([]*line))
-	g.line(shards - 1)
+	g.mood = g.shedding.mood()
+	g.shards.at(shards - 1)
 	return g
 }
 
-// line returns a shard's line. A shard that a split has added gets one when it is first named.
-func (g *Gate) line(shard int) *line {
-	if lines := *g.lines.Load(); shard < len(lines) {
-		return lines[shard]
+func (g *Gate) machineOf(shard int) *line { return g.machines.at(g.machine(shard)) }
+
+// fitBounds follows the number of gateways, and of each machine's shards.
+func (g *Gate) fitBounds() {
+	each := g.bounds.sharedBy(g.gateways())
+	for _, m := range g.machines.all() {
+		m.shards = 0
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	lines := slices.Clip(*g.lines.Load())
-	for len(lines) <= shard {
-		lines = append(lines, &line{shard: len(lines), window: newWindow(g.bounds), allowance: &g.allowance})
+	for shard, l := range g.shards.all() {
+		l.bounds = each
+		g.machineOf(shard).shards++
 	}
-	g.lines.Store(&lines)
-	return lines[shard]
+	for _, m := range g.machines.all() {
+		m.bounds = each.forMachine(m.shards)
+	}
 }
 
 // Sample is what one answer says of its shard.
@@ -137,28 +152,37 @@ type Sample struct {
 	Wire time.Duration
 	// Strain is that on the shard, or on the way there.
 	Strain strain.Level
-	// Ailing says that the shard is far slower than the rest, or short of processors that others do not share.
-	Ailing bool
+	// Straggles says that the shard is far slower than the rest, and Ailing that it is short of processors that other machines do not share.
+	Straggles, Ailing bool
 }
 
 // Report takes no lock. A lost race between two reports does no harm.
 func (g *Gate) Report(shard int, s Sample) {
-	l := g.line(shard)
+	l := g.shards.at(shard)
 	if s.Read {
 		l.reads.report(s.Queued)
 	} else {
 		l.others.report(s.Queued)
 	}
-	if s.Trip > 0 {
-		l.trips.report(s.Trip)
-	}
 	if s.Wire > 0 {
 		l.wire.report(s.Wire)
 	}
-	if level := uint32(s.Strain); level != l.strain.Load() {
-		l.strain.Store(level)
+	if s.Straggles { // so it says nothing of its machine
+		l.reportTrip(s.Trip, s.Strain, true)
+		return
 	}
-	if s.Ailing && !l.ails.Load() {
+	l.reportTrip(s.Trip, min(s.Strain, strain.Busy), false)
+	m := g.machineOf(shard)
+	m.others.report(0)
+	m.reportTrip(s.Trip, s.Strain, s.Ailing)
+}
+
+func (l *line) reportTrip(trip time.Duration, level strain.Level, ails bool) {
+	if trip > 0 {
+		l.trips.report(trip)
+	}
+	l.strains.report(level)
+	if ails && !l.ails.Load() {
 		l.ails.Store(true)
 	}
 }
@@ -217,22 +241,41 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 
 // Narrower returns whichever of two shards has less room. An attempt that starts on several enters there.
 func (g *Gate) Narrower(a, b int) int {
-	if g.line(b).pressure.Load() > g.line(a).pressure.Load() {
+	if g.pressure(b) > g.pressure(a) {
 		return b
 	}
 	return a
 }
 
+func (g *Gate) pressure(shard int) int64 {
+	return g.shards.at(shard).pressure.Load() + g.machineOf(shard).pressure.Load()
+}
+
 // Enter admits an attempt to a shard and returns nil, or returns a channel that
 // will admit or refuse it. Whatever happens, the caller must Leave.
 func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
-	verdict := g.line(shard).enter(p, claim, g.mood.Load())
+	now := time.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.keepTicking()
-	return verdict
+	if claim != Retry {
+		p.rhythm.arrive(now, g.mood.calm, g.mood.era)
+	}
+	if g.tally.held++; p.served && now.Sub(p.rhythm.leftAt) < g.mood.straightBack {
+		g.tally.returned++
+	}
+	p.gate, p.claim, p.machine.line, p.shard.line = g, claim, g.machineOf(shard), g.shards.at(shard)
+	if p.machine.admits(claim) {
+		p.proceed(p.machine.line)
+	} else {
+		p.wait(p.machine.line)
+	}
+	return p.verdict
 }
 
 func (g *Gate) keepTicking() {
-	if !g.ticking.Load() && g.ticking.CompareAndSwap(false, true) {
+	if !g.ticking {
+		g.ticking = true
 		g.after(interval, g.tick)
 	}
 }
@@ -241,35 +284,29 @@ func (g *Gate) keepTicking() {
 func (g *Gate) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.ticking.Store(false) // first, so that an attempt that enters meanwhile is not left without a tick
+	g.ticking = false
 	// A gateway that is short of processors comes late.
 	now := time.Now()
 	span := max(float64(now.Sub(g.ticked))/float64(interval), 1)
 	g.ticked = now
-	g.allowance.Store(g.shedding.allowance(strain.Now())) // first, so that the overdue go before new arrivals
-	var all demand
+	g.allowance = g.shedding.allowance(strain.Now()) // first, so that the overdue go before new arrivals
+	all := g.tally
+	g.tally = demand{held: all.held}
+	g.fitBounds()
 	var busy bool
-	var saturated, sessions int
-	g.loads = g.loads[:0]
-	for _, l := range *g.lines.Load() {
-		st := l.tick(g, min(span, lifetime))
-		all.add(st.demand)
-		g.loads = append(g.loads, st.load)
-		busy = busy || st.busy
-		if st.saturated {
-			saturated++
-			sessions += st.sessions
+	var held int
+	for _, kind := range [...]*lines{&g.shards, &g.machines} {
+		g.loads = g.loads[:0]
+		for _, l := range kind.all() {
+			g.loads = append(g.loads, l.tick(g, min(span, lifetime), &all))
+			busy = busy || l.busy()
 		}
+		held += g.shedding.balance.heldUp(g.loads)
 	}
-	g.mean = float64(sessions) / float64(max(saturated, 1))
 	g.dazed = max(g.dazed-1, 0)
-	g.shedding.balance.observe(all, g.loads)
+	g.shedding.balance.observe(all, held)
 	g.shedding.advance(all, min(span, warmUp))
-	if m := g.shedding.mood(); m != *g.mood.Load() {
-		g.mood.Store(&m)
-	}
-	if g.shedding.phase == refusing {
-		g.mean = 0     // no queue is long, so the windows need no weights
+	if g.mood = g.shedding.mood(); g.shedding.phase == refusing {
 		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
 	}
 	if busy || g.dazed > 0 || !g.shedding.atRest() {
@@ -277,17 +314,25 @@ func (g *Gate) tick() {
 	}
 }
 
-// State is what a Gate is doing, summed over the shards.
+// State is what a Gate is doing, summed over its windows.
 type State struct{ Limit, Flying, Waiting int }
 
 // State returns the present state.
 func (g *Gate) State() (state State) {
-	for _, l := range *g.lines.Load() {
-		l.mu.Lock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, l := range g.shards.all() {
 		state.Limit += l.limit
 		state.Flying += l.flying
 		state.Waiting += l.waiting()
-		l.mu.Unlock()
 	}
+	var limit int
+	for _, m := range g.machines.all() {
+		state.Waiting += m.waiting()
+		if m.shards > 0 {
+			limit += m.limit
+		}
+	}
+	state.Limit = min(state.Limit, limit)
 	return state
 }

@@ -14,28 +14,12 @@ const (
 	shortestLifetime, lifetime = 4, 40
 	// strainLag is after how many intervals a new load shows in the strain.
 	strainLag = 8
-	// heaviest bounds a line's weight.
-	heaviest = 4
 )
 
-// status is what a line tells its Gate.
-type status struct {
-	demand
-	load load
-	// sessions counts those that wait or are in flight, and saturated says that they are short of processors.
-	sessions  int
-	saturated bool
-	// busy says that another interval must follow.
-	busy bool
-}
-
-// tick moves the window by what the shard has reported, and admits or refuses those that wait. It needs g.mu.
-func (l *line) tick(g *Gate, span float64) (st status) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	st.demand, st.sessions = l.tally, l.flying+len(l.queue)
-	l.tally = demand{held: l.tally.held}
-	arrived := float64(st.queued) / span
+// tick moves the window by what has been reported, and admits or refuses those that wait. It adds the rest to the demand.
+func (l *line) tick(g *Gate, span float64, all *demand) load {
+	arrived := float64(l.arrived) / span
+	l.arrived = 0
 	if g.dazed > 0 || g.shedding.loop.shown {
 		for _, p := range l.queue {
 			p.rhythm.presumePaced(g.shedding.loop.era)
@@ -44,24 +28,23 @@ func (l *line) tick(g *Gate, span float64) (st status) {
 	if l.pressed++; l.waiting() == 0 {
 		l.pressed = 0
 	}
-	l.bounds = g.bounds.sharedBy(g.gateways())
 	l.measure(span)
-	l.moveWindow(g.shedding.phase != orderly || g.shedding.crowded, l.weight(g.mean))
+	l.moveWindow(g.shedding.phase != orderly || g.shedding.crowded)
 	l.age()
-	if st.standing = len(l.queue); l.congested > 0 && len(l.queue) > 0 {
-		st.waiting, st.capacity = len(l.queue), l.capacity
+	if all.standing += len(l.queue); l.congested > 0 && len(l.queue) > 0 {
+		all.waiting += len(l.queue)
+		all.capacity += l.capacity
 	}
-	st.load = l.load()
-	l.exempt = g.shedding.phase == refusing && !g.shedding.loop.open() && !st.load.ailing
+	load := l.load()
+	l.exempt = g.shedding.phase == refusing && !g.shedding.loop.open() && !load.ailing
 	l.shed(&g.shedding, g.maxDelay, arrived)
 	l.serve()
 	l.pressure.Store(int64(l.congested + l.waiting()))
-	st.saturated = l.congested > 0 && l.level() == strain.Saturated
-	st.busy = l.flying > 0 || l.congested > 0 || l.capacity > 0.1
-	return st
+	return load
 }
 
-func (l *line) level() strain.Level { return strain.Level(l.strain.Load()) }
+// busy reports whether another interval must follow.
+func (l *line) busy() bool { return l.flying > 0 || l.congested > 0 || l.capacity > 0.1 }
 
 // load remembers an ailment for a while, since a narrow window hides it.
 func (l *line) load() load {
@@ -69,32 +52,24 @@ func (l *line) load() load {
 		l.ailed = spell
 	}
 	return load{
-		rate: l.rate, waiting: len(l.queue),
+		rate: l.rate / float64(max(l.shards, 1)), waiting: len(l.queue),
 		ailing: l.congested > 0 && l.ailed > 0,
 		roomy:  l.congested == 0 && len(l.queue) == 0 && l.ailed == 0,
 	}
 }
 
-// weight takes the mean of the sessions at the lines that are short of processors. Their shards
-// may share those, and with equal windows all sessions would then gather at the most wanted.
-func (l *line) weight(mean float64) float64 {
-	if mean == 0 || l.level() != strain.Saturated {
-		return 1
-	}
-	return min(max(float64(l.flying+len(l.queue))/mean, 1), heaviest)
-}
-
-func (l *line) moveWindow(overloaded bool, weight float64) {
+func (l *line) moveWindow(overloaded bool) {
 	readsHeard, readsStood := l.reads.end()
 	othersHeard, othersStood := l.others.end()
 	heard, slow := readsHeard || othersHeard, l.trips.end()
+	level := l.strains.end()
 	// Saturation alone is what a shard at its best rate looks like, and slow trips alone are slow statements or locks.
-	readsStood = l.wire.end(l.narrowest()) || readsStood || slow && l.level() == strain.Saturated
+	readsStood = l.wire.end(l.narrowest()) || readsStood || slow && level == strain.Saturated
 	r := ample
 	switch {
 	case readsStood || othersStood:
 		r = none
-	case l.pressed > 0 && l.pressed < strainLag, (slow || !heard) && max(l.level(), strain.Now()) >= strain.Busy:
+	case l.pressed > 0 && l.pressed < strainLag, (slow || !heard) && max(level, strain.Now()) >= strain.Busy:
 		r = doubtful
 	}
 	switch {
@@ -108,7 +83,7 @@ func (l *line) moveWindow(overloaded bool, weight float64) {
 		l.congested = memory
 		readsStood = readsStood || l.readsCongested > 0
 	}
-	l.adjust(r, l.waiting() > 0 && (heard || !overloaded), weight)
+	l.adjust(r, l.waiting() > 0 && (heard || !overloaded))
 	l.readsCongested = max(l.readsCongested-1, 0)
 	if readsStood && l.congested > 0 {
 		l.readsCongested = memory

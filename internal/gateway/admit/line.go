@@ -4,33 +4,32 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
-// line is the way to one shard: its window, and the queues before it.
+// line is the way to one shard, or to one machine's processors: its window, and the queues before it.
+// Reports take no lock, and all else needs the Gate's.
 type line struct {
-	shard         int
 	reads, others delays
 	trips         trips
 	wire          wire
-	strain        atomic.Uint32 // the latest strain.Level
+	strains       strains
 	ails          atomic.Bool
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
 
-	mu sync.Mutex
 	window
+	// shards is how many it leads to.
+	shards int
 	// now numbers the interval, and admitted splits those in flight by theirs, from oldest on.
 	now, oldest int
 	admitted    [lifetime]int
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
-	// short is how many may wait during refusals, of which allowance has how many are left in this interval, for all lines.
-	short     int
-	allowance *atomic.Int64
-	// tally has the counts of this interval's demand.
-	tally demand
+	// short is how many may wait during refusals.
+	short int
+	// arrived counts those that joined the queue in this interval.
+	arrived int
 	// pressed counts the intervals in a row that have ended with some waiting.
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
@@ -41,119 +40,49 @@ type line struct {
 	exempt bool
 }
 
-// Place is an attempt's place at a Gate, or past it. The zero value is neither.
-type Place struct {
-	line     *line
-	passed   bool
-	admitted int // the interval
-	since    time.Time
-	queue    *[]*Place
-	verdict  chan error // nil unless it is waiting
-	retry    bool
-	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one ran, after a wait or as its first.
-	refusedIn int
-	served    bool
-	rhythm    rhythm
-	last      *line
+// lines has one for each number that has been named, as a shard's is after a split.
+type lines struct {
+	first bounds
+	mu    sync.Mutex
+	known atomic.Pointer[[]*line]
 }
 
-// Held reports whether p has entered a Gate and not left.
-func (p *Place) Held() bool { return p.line != nil }
-
-// Leave gives up p, if it is held, once the attempt has ended or no longer waits.
-func (p *Place) Leave() {
-	l := p.line
-	if l == nil {
-		return
+func (ls *lines) all() []*line {
+	if known := ls.known.Load(); known != nil {
+		return *known
 	}
-	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm, last: l}
-	next.rhythm.leftAt = time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.tally.held--
-	switch {
-	case p.passed:
-		if l.ended++; !p.retry {
-			l.tally.ended++
-		}
-		if !p.since.IsZero() || p.last == nil {
-			l.tally.served++
-			next.served = true
-		}
-		l.discount(p)
-	case p.verdict != nil:
-		i := slices.Index(*p.queue, p)
-		*p.queue = slices.Delete(*p.queue, i, i+1)
-	}
-	*p = next
+	return nil
 }
 
-// WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then no longer counts in the window of another shard.
-func (p *Place) WaitsFor(shard int) {
-	l := p.line
-	if l == nil || l.shard == shard {
-		return
+func (ls *lines) at(number int) *line {
+	if all := ls.all(); number < len(all) {
+		return all[number]
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if p.passed {
-		l.discount(p)
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	all := slices.Clip(ls.all())
+	for len(all) <= number {
+		all = append(all, &line{shards: 1, window: newWindow(ls.first)})
 	}
+	ls.known.Store(&all)
+	return all[number]
 }
 
-func (l *line) discount(p *Place) {
-	if p.admitted >= l.oldest {
-		l.count(p.admitted, -1)
-		p.admitted = l.oldest - 1
-		l.serve()
-	}
-}
-
-func (l *line) enter(p *Place, claim Claim, m *mood) <-chan error {
-	now := time.Now()
-	if claim != Retry {
-		p.rhythm.arrive(now, m.calm, m.era)
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p.line, p.retry = l, claim == Retry
-	l.tally.held++
-	if p.served && now.Sub(p.rhythm.leftAt) < m.straightBack {
-		l.tally.returned++
-	}
-	if claim == Holding || claim == Reading && l.readsFindRoom() || !l.full() {
-		l.pass(p)
-		return nil
-	}
-	p.since = now
-	p.verdict = make(chan error, 1)
-	p.queue = &l.retries
-	if claim != Retry {
-		p.queue = &l.queue
-		if l.tally.queued++; p.rhythm.paced(m.era) {
-			l.tally.paced++
-		}
-		if p.last != nil && p.last != l {
-			l.tally.roaming++
-		}
-	}
-	*p.queue = append(*p.queue, p)
-	verdict := p.verdict
-	if m.spell > 0 && !p.retry && len(l.queue) > l.short {
-		l.refuse(p, m.spell)
-	}
-	return verdict
+func (l *line) admits(claim Claim) bool {
+	return claim == Holding || claim == Reading && l.readsFindRoom() || !l.full()
 }
 
 // refuse turns away p, which is at one end of the queue, and reports whether it may.
 func (l *line) refuse(p *Place, spell int) bool {
-	if l.congested == 0 || l.exempt || l.allowance.Add(-1) < 0 {
+	g := p.gate
+	if l.congested == 0 || l.exempt || g.allowance <= 0 {
 		return false
 	}
-	if p.refusedIn != spell {
+	if g.allowance--; p.refusedIn != spell {
 		p.refusedIn = spell
-		l.tally.refused++
+		g.tally.refused++
 	}
+	p.leaveQueue()
 	p.answer(ErrCongested)
 	return true
 }
@@ -163,18 +92,12 @@ func (l *line) readsFindRoom() bool { return l.readsCongested == 0 && l.flying <
 
 func (l *line) waiting() int { return len(l.queue) + len(l.retries) }
 
-func (l *line) pass(p *Place) {
-	p.passed = true
-	p.admitted = l.now
-	l.count(l.now, 1)
-}
-
 func (l *line) count(admitted, n int) {
 	l.admitted[admitted%lifetime] += n
 	l.flying += n
 }
 
-// serve admits those that fit.
+// serve gives those that fit their turns.
 func (l *line) serve() {
 	for l.waiting() > 0 && !l.full() {
 		var p *Place
@@ -186,18 +109,7 @@ func (l *line) serve() {
 		default:
 			p = l.queue[0]
 		}
-		l.pass(p)
-		p.answer(nil)
+		p.leaveQueue()
+		p.proceed(l)
 	}
-}
-
-// answer ends the wait of p, which is at one end of its queue.
-func (p *Place) answer(verdict error) {
-	if queue := *p.queue; queue[0] == p {
-		*p.queue = queue[1:]
-	} else {
-		*p.queue = queue[:len(queue)-1]
-	}
-	p.verdict <- verdict
-	p.verdict = nil
 }

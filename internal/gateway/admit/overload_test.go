@@ -67,6 +67,7 @@ func checkSharedWait(t *testing.T, longestLag time.Duration) {
 	withShards(t, func(t *testing.T, wanted, other *shard) {
 		wanted.workers = wanted.semaphore(2)
 		other.workers = wanted.workers
+		wanted.gate.Locate(func(int) int { return 0 })
 		wanted.processors, other.processors = true, true
 		wanted.loopOver(300, 10*time.Second, func(random *rand.Rand) *shard {
 			wanted.sleep(time.Duration(random.Int64N(int64(longestLag))))

@@ -42,7 +42,7 @@ const (
 	refusing
 )
 
-// demand is what lines tell their Gate at the end of an interval.
+// demand is what a Gate has met in an interval.
 type demand struct {
 	// standing counts all that wait, and waiting those at congested shards, which have that capacity. Other waits are for locks or a failover.
 	standing, waiting int
@@ -57,20 +57,6 @@ type demand struct {
 	roaming int
 	// refused counts the sessions that this spell had not refused before.
 	refused int
-}
-
-func (d *demand) add(other demand) {
-	d.waiting += other.waiting
-	d.standing += other.standing
-	d.capacity += other.capacity
-	d.held += other.held
-	d.ended += other.ended
-	d.served += other.served
-	d.returned += other.returned
-	d.queued += other.queued
-	d.paced += other.paced
-	d.roaming += other.roaming
-	d.refused += other.refused
 }
 
 // shedding tells lasting overload from a backlog that will drain. It has no clock and no lock.
@@ -167,7 +153,7 @@ func (s *shedding) continueSpell(d demand) {
 }
 
 // allowance returns how many may be refused in the next interval.
-func (s *shedding) allowance(own strain.Level) int64 {
+func (s *shedding) allowance(own strain.Level) int {
 	each := float64(ration)
 	if own != strain.Easy {
 		each = strainedRation
@@ -176,7 +162,7 @@ func (s *shedding) allowance(own strain.Level) int64 {
 	if s.phase == refusing && s.age == 0 { // the queue that has built up goes at once
 		allowed += s.depth
 	}
-	return int64(allowed)
+	return int(allowed)
 }
 
 // mood is what an attempt needs to know of a shedding as it enters.

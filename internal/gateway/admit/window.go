@@ -33,6 +33,14 @@ func (b bounds) sharedBy(gateways int) bounds {
 	return b
 }
 
+// forMachine returns the bounds for a machine with that many shards. More of them add no processors.
+func (b bounds) forMachine(shards int) bounds {
+	const most = 4
+	shards = min(max(shards, 1), most)
+	b.floor, b.rest = shards*b.floor, shards*b.rest
+	return b
+}
+
 // window finds how many transactions may be in flight at once. It has no clock and no lock.
 type window struct {
 	bounds
@@ -68,8 +76,8 @@ const (
 	ample
 )
 
-// adjust moves the limit. waiting says that some wait before the window, and weight multiplies the least limit.
-func (w *window) adjust(r room, waiting bool, weight float64) {
+// adjust moves the limit. waiting says that some wait before the window.
+func (w *window) adjust(r room, waiting bool) {
 	w.congested = max(w.congested-1, 0)
 	open := w.open()
 	switch pressed := waiting && w.full(); {
@@ -89,7 +97,7 @@ func (w *window) adjust(r room, waiting bool, weight float64) {
 		w.limit = max(w.limit, open)
 	}
 	// A backlog that takes long to drain would otherwise leave a limit at which the cluster stands partly idle.
-	w.least = int(weight * max(float64(w.floor), w.promptAtOnce()))
+	w.least = max(w.floor, int(w.promptAtOnce()))
 	w.limit = max(w.limit, w.least)
 }
 

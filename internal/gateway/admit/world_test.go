@@ -17,19 +17,13 @@ type world struct {
 	events    events
 	scheduled int
 	current   *task
-	// waiters mirrors each of the Gate's queues that a task has waited in.
-	waiters []*waiters
+	// waiters has the tasks that wait at the Gate, by their verdicts.
+	waiters map[<-chan error]*task
 }
 
 type task struct {
-	resume  func()
-	yield   func(struct{}) bool
-	verdict <-chan error
-}
-
-type waiters struct {
-	queue *[]*Place
-	tasks []*task
+	resume func()
+	yield  func(struct{}) bool
 }
 
 type event struct {
@@ -58,8 +52,8 @@ func simulate(t *testing.T, shards int, main func(*testing.T, *world)) {
 	}
 	defer budget.Close()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{gate: NewGate(budget, shards, 0)}
-		w.gate.after = w.after
+		w := &world{gate: NewGate(budget, shards, 0), waiters: map[<-chan error]*task{}}
+		w.gate.after, w.gate.tell = w.after, w.tell
 		end := time.Now().Add(time.Hour)
 		w.spawn(func() {
 			main(t, w)
@@ -79,20 +73,13 @@ func (w *world) step() {
 	heap.Pop(&w.events)
 	time.Sleep(time.Until(e.at))
 	e.run()
-	w.wakeAnswered()
 }
 
-func (w *world) wakeAnswered() {
-	for _, q := range w.waiters {
-		for len(q.tasks) > len(*q.queue) { // verdicts go to either end
-			if first, last := q.tasks[0], len(q.tasks)-1; len(first.verdict) > 0 {
-				w.after(0, first.resume)
-				q.tasks = q.tasks[1:]
-			} else {
-				w.after(0, q.tasks[last].resume)
-				q.tasks = q.tasks[:last]
-			}
-		}
+func (w *world) tell(to chan error, verdict error) {
+	to <- verdict
+	if t := w.waiters[to]; t != nil {
+		delete(w.waiters, to)
+		w.after(0, t.resume)
 	}
 }
 
@@ -123,27 +110,15 @@ func (w *world) sleep(d time.Duration) {
 
 // enter returns the verdict, and whether there was a wait for it.
 func (w *world) enter(p *Place, shard int, claim Claim) (waited bool, err error) {
-	w.wakeAnswered()
 	verdict := w.gate.Enter(p, shard, claim)
 	if verdict == nil {
 		return false, nil
 	}
 	if waited = len(verdict) == 0; waited {
-		q := w.waitersIn(p.queue)
-		w.current.verdict, q.tasks = verdict, append(q.tasks, w.current)
+		w.waiters[verdict] = w.current
 		w.suspend()
 	}
 	return waited, <-verdict
-}
-
-func (w *world) waitersIn(queue *[]*Place) *waiters {
-	for _, q := range w.waiters {
-		if q.queue == queue {
-			return q
-		}
-	}
-	w.waiters = append(w.waiters, &waiters{queue: queue})
-	return w.waitersIn(queue)
 }
 
 // semaphore serves its waiters in order.

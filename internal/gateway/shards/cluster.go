@@ -53,6 +53,7 @@ type peer struct {
 	lookups lookupQueue
 	verdict verdict
 	conduct conduct
+	machine atomic.Int32
 }
 
 // Cluster is a gateway's view of the shards.
@@ -103,11 +104,12 @@ func (c *Cluster) peer(shard int) *peer {
 
 // Run follows the topology until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
+	var machines []placement.Site
 	for ctx.Err() == nil {
 		changed := c.topology.Changed()
 		c.Grow(c.topology.Current().Settled())
 		c.closeLinks(c.deposed)
-		c.spanning.Store(c.spanMachines())
+		machines = c.locatePrimaries(machines)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -119,15 +121,33 @@ func (c *Cluster) Run(ctx context.Context) {
 // SpanMachines reports whether the primaries are on more than one.
 func (c *Cluster) SpanMachines() bool { return c.spanning.Load() }
 
-func (c *Cluster) spanMachines() bool {
-	machines := map[placement.Site]bool{}
+// Machine numbers the machine of a shard's primary, or of its last one.
+func (c *Cluster) Machine(shard int) int { return int(c.peer(shard).machine.Load()) }
+
+// locatePrimaries takes the machines by their numbers, and returns them. A new one gets the number of one that has no primary left.
+func (c *Cluster) locatePrimaries(machines []placement.Site) []placement.Site {
+	shardsAt := map[placement.Site][]int{}
 	for shard := range c.Count() {
 		if addr, _, ok := c.topology.Primary(shard); ok {
 			_, plain := link.SplitNamed(addr)
-			machines[placement.SiteOf(plain, "")] = true
+			site := placement.SiteOf(plain, "")
+			shardsAt[site] = append(shardsAt[site], shard)
 		}
 	}
-	return len(machines) > 1
+	c.spanning.Store(len(shardsAt) > 1)
+	for site, shards := range shardsAt {
+		number := slices.Index(machines, site)
+		if number < 0 {
+			if number = slices.IndexFunc(machines, func(s placement.Site) bool { return shardsAt[s] == nil }); number < 0 {
+				number, machines = len(machines), append(machines, site)
+			}
+			machines[number] = site
+		}
+		for _, shard := range shards {
+			c.peer(shard).machine.Store(int32(number))
+		}
+	}
+	return machines
 }
 
 func (c *Cluster) closeLinks(unwanted func(shard int, l *Link) bool) {
