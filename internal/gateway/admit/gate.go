@@ -81,6 +81,8 @@ type Gate struct {
 	allowance int
 	// dazed counts down the intervals after the gateway has been paused.
 	dazed int
+	// openAt is when all sessions with a place were last taken for an open loop's.
+	openAt time.Time
 	// loads is tick's own.
 	loads []load
 }
@@ -264,6 +266,7 @@ func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
 	if g.tally.held++; p.served && now.Sub(p.rhythm.leftAt) < g.mood.straightBack {
 		g.tally.returned++
 	}
+	p.entered = now
 	p.gate, p.claim, p.machine.line, p.shard.line = g, claim, g.machineOf(shard), g.shards.at(shard)
 	if p.machine.admits(claim) {
 		p.proceed(p.machine.line)
@@ -292,6 +295,9 @@ func (g *Gate) tick() {
 	g.allowance = g.shedding.allowance(strain.Now()) // first, so that the overdue go before new arrivals
 	all := g.tally
 	g.tally = demand{held: all.held}
+	if g.dazed > 0 || g.shedding.loop.shown {
+		g.openAt = now
+	}
 	g.fitBounds()
 	var busy bool
 	var held int

@@ -20,11 +20,6 @@ const (
 func (l *line) tick(g *Gate, span float64, all *demand) load {
 	arrived := float64(l.arrived) / span
 	l.arrived = 0
-	if g.dazed > 0 || g.shedding.loop.shown {
-		for _, p := range l.queue {
-			p.rhythm.presumePaced(g.shedding.loop.era)
-		}
-	}
 	if l.pressed++; l.waiting() == 0 {
 		l.pressed = 0
 	}

@@ -13,7 +13,8 @@ type Place struct {
 	gate           *Gate
 	machine, shard ticket
 	claim          Claim
-	since          time.Time
+	// since is when it began to wait, if it has.
+	entered, since time.Time
 	queue          *[]*Place  // nil unless it is waiting
 	verdict        chan error // nil unless it has waited
 	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one ran, after a wait or as its first.
@@ -43,6 +44,9 @@ func (p *Place) Leave() {
 	now := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if !g.openAt.Before(p.entered) {
+		p.rhythm.presumePaced(g.shedding.loop.era)
+	}
 	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm, last: [2]*line{p.machine.line, p.shard.line}}
 	next.rhythm.leftAt = now
 	g.tally.held--
