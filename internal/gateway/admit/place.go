@@ -69,7 +69,8 @@ func (p *Place) Leave() {
 	*p = next
 }
 
-// WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then counts in no window but that shard's.
+// WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then counts in no other shard's window.
+// Nor does it in its machine's, unless that is congested, since every shard then seems to be in trouble.
 func (p *Place) WaitsFor(shard int) {
 	g := p.gate
 	if g == nil {
@@ -80,7 +81,9 @@ func (p *Place) WaitsFor(shard int) {
 	if p.shard.line != g.shards.at(shard) {
 		p.shard.discount()
 	}
-	p.machine.discount()
+	if p.machine.congested == 0 {
+		p.machine.discount()
+	}
 }
 
 // The methods below need the Gate's lock.

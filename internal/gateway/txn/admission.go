@@ -86,6 +86,9 @@ func (t *Txn) admit(b *Batch, claim admit.Claim) error {
 			shard = gate.Narrower(shard, b.Statements[i].Shard)
 		}
 		err = t.awaitVerdict(gate.Enter(&t.place, shard, claim), shard)
+		if t.manager.config.Shards.Conduct(shard).MayStraggle(shards.Now()) {
+			t.place.WaitsFor(shard)
+		}
 	}
 	if err == admit.ErrCongested || err == admit.ErrFull { //nolint:errorlint // they are never wrapped
 		t.manager.refused.Add(1)

@@ -1,0 +1,108 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
+)
+
+// oneMachine puts that many shards on one machine, whose processors serve 1,000 transactions a second.
+func oneMachine(w *world, count int) (all []*shard) {
+	w.gate.Locate(func(int) int { return 0 })
+	processors := w.semaphore(4)
+	for n := range count {
+		all = append(all, &shard{world: w, number: n, workers: processors, service: 4 * time.Millisecond, processors: true})
+	}
+	return all
+}
+
+// The shards' own windows have room for 512 at their narrowest.
+func TestManyShardsDoNotFloodTheirMachine(t *testing.T) {
+	simulate(t, 64, func(t *testing.T, w *world) {
+		all := oneMachine(w, 64)
+		var most, served int
+		w.loopOver(1300, 10*time.Second, func(random *rand.Rand) *shard {
+			most = max(most, w.gate.State().Flying)
+			return all[random.IntN(len(all))]
+		})
+		for _, s := range all {
+			served += len(s.took) - s.refused
+		}
+		if most > 100 || served < 11_000 {
+			t.Errorf("%d were in flight, and %d served", most, served)
+		}
+	})
+}
+
+func TestAHotShardWaitsNoLongerThanItsNeighbours(t *testing.T) {
+	simulate(t, 20, func(t *testing.T, w *world) {
+		all := oneMachine(w, 20)
+		w.loopOver(400, 10*time.Second, func(random *rand.Rand) *shard { return all[max(random.IntN(25)-5, 0)] })
+		if hot, other := all[0].quantile(0.9), all[1].quantile(0.9); hot > other*5/4 {
+			t.Errorf("the 90th percentile is %v at the hot shard, and %v at another", hot, other)
+		}
+	})
+}
+
+// The first shard has run out of backends, and a crowd waits for it.
+func TestACongestedShardLeavesItsMachineToOthers(t *testing.T) {
+	withShards(t, func(t *testing.T, bad, sound *shard) {
+		bad.gate.Locate(func(int) int { return 0 })
+		bad.service *= 10
+		beside := bad.group()
+		beside.Go(func() { bad.loopOver(1000, 6*time.Second, func(*rand.Rand) *shard { return bad }) })
+		sound.offer(0.5, time.Second) // the windows open
+		if _, p99 := sound.offer(0.5, 4*time.Second); sound.refused > 0 || p99 > 2*sound.service {
+			t.Errorf("%d were refused, and the p99 was %v", sound.refused, p99)
+		}
+		beside.Wait()
+	})
+}
+
+func TestAStragglerNarrowsOnlyItsOwnWindow(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, w *world) {
+		w.gate.Locate(func(int) int { return 0 })
+		var place Place
+		for i := range 200 {
+			w.gate.Enter(&place, 0, Holding)
+			w.gate.Report(0, Sample{Trip: time.Duration(1+i%2*100) * time.Millisecond, Strain: strain.Saturated, Straggles: true})
+			w.sleep(5 * time.Millisecond)
+			place.Leave()
+		}
+		if own, machine := w.gate.shards.at(0).congested, w.gate.machineOf(0).congested; own == 0 || machine > 0 {
+			t.Errorf("the shard is congested for %d intervals, and the machine for %d", own, machine)
+		}
+	})
+}
+
+func TestAWaiterCanLeaveFromAnyQueue(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.gate.Locate(func(int) int { return 0 })
+		random := rand.New(rand.NewPCG(1, 1))
+		places := make([]Place, 300)
+		for range 50_000 {
+			switch p := &places[random.IntN(len(places))]; {
+			case !p.Held():
+				s.gate.Enter(p, random.IntN(4)/3, Claim(random.IntN(4)))
+			case random.IntN(8) == 0:
+				p.WaitsFor(random.IntN(2))
+			default:
+				p.Leave()
+			}
+			for _, l := range []*line{s.gate.shards.at(0), s.gate.shards.at(1), s.gate.machineOf(0)} {
+				if l.flying < 0 || l.waiting() > 0 && !l.full() {
+					t.Errorf("%d fly and %d wait, with a limit of %d", l.flying, l.waiting(), l.limit)
+					return
+				}
+			}
+		}
+		for i := range places {
+			places[i].Leave()
+		}
+		if flying := s.gate.machineOf(0).flying; flying != 0 {
+			t.Errorf("%d still count on the machine", flying)
+		}
+	})
+}
