@@ -18,7 +18,7 @@ func oneMachine(w *world, count int) (all []*shard) {
 	return all
 }
 
-// The shards' own windows have room for 512 at their narrowest.
+// The shards' own windows have room for 512 at their narrowest, and 1,024 at rest.
 func TestManyShardsDoNotFloodTheirMachine(t *testing.T) {
 	simulate(t, 64, func(t *testing.T, w *world) {
 		all := oneMachine(w, 64)
@@ -30,7 +30,7 @@ func TestManyShardsDoNotFloodTheirMachine(t *testing.T) {
 		for _, s := range all {
 			served += len(s.took) - s.refused
 		}
-		if most > 100 || served < 11_000 {
+		if most > 300 || served < 11_000 {
 			t.Errorf("%d were in flight, and %d served", most, served)
 		}
 	})

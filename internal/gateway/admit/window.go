@@ -33,9 +33,10 @@ func (b bounds) sharedBy(gateways int) bounds {
 	return b
 }
 
-// forMachine returns the bounds for a machine with that many shards. More of them add no processors.
+// forMachine returns the bounds for a machine with that many shards. With fewer in flight, each wake-up there would
+// find less to do, and cost more for it. But ever more shards add no processors. See journal/machine-windows.md.
 func (b bounds) forMachine(shards int) bounds {
-	const most = 4
+	const most = 16
 	shards = min(max(shards, 1), most)
 	b.floor, b.rest = shards*b.floor, shards*b.rest
 	return b
