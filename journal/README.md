@@ -17,6 +17,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [trace](trace.md) | Where did a late transaction's time go, and how is that known cheaply? |
 | | [wake-ups](wake-ups.md) | What do threads and system calls cost a statement? |
 | | [node-cost](node-cost.md) | What does a statement cost a primary, and how much of that can go? |
+| | [machine-windows](machine-windows.md) | Why does each machine have a window of its own, and how narrow may it be? |
 | | [fixed-costs](fixed-costs.md) | What does a shard cost apart from its load, and which of nests, seats, thrift and lanes pay? |
 | | [stalls](stalls.md) | How does a node explain its own stall, at no cost while there is none? |
 | | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |

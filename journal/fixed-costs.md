@@ -71,10 +71,47 @@ At 20 shards a closed loop has a single-shard p99 of 300 ms, with four cores idl
 
 The last two are [one patch](variants/quieter-members.patch), and the [switches](variants/scheduling-switches.patch) another.
 
+## Beside the first version
+
+[`run`](fixed-costs/run) prints each kind of process's time. These are closed loops of 1,500 sessions on 64 shards, one run each, with today's client. **They were not in turn.** In both attempts at that, the host stole 3 to 12 cores from one of the two. These lost under one.
+
+| Cores, and thousands of switches a second | 5634f6e | 9cd6f660 |
+| --- | --- | --- |
+| Statements a second | 24,100 | 23,800 |
+| Gateways | 2.7; 4 | 3.9; 26 |
+| Primaries' nodes | 5.8; 77 | 6.3; 45 |
+| Their backends | 9.9; 70 | 7.6; 69 |
+| Standbys' nodes | 0.4; 11 | 2.1; 37 |
+| Senders, receivers and replay | 4.0; 48 | 2.2; 32 |
+| Spares | none | 0.5; 4 |
+| Meta nodes | 0.2; 4 | 0.5; 6 |
+| Idle | 1.3 | 1.8 |
+| Backends; writes to the disk a second | 5,715; 22,700 | 5,031; 19,300 |
+
+So the first version does not pay 1.2 cores in the gateways, and 1.7 in the standbys' nodes. Backends and replication give that back. A standby's node takes 2.0 to 2.8 cores at any rate from 5,000 to 24,000. In a profile of 12 shards, a fifth of it was the relay, a fifth checkups and the scrub, and three tenths Go's scheduler and monitor.
+
+The first version refused part of 20,000 a second from cold, and served 17,100. Our collapse there was [admission's](machine-windows.md).
+
+These took [turns](fixed-costs/turns.py) of 3 s, three or more each. None gained beyond the noise.
+
+| Idea | Finding |
+| --- | --- |
+| No seats at 64 shards; nests that use the seats | 16,500 and 17,700 a second, against 18,100. |
+| A timer slack of 10 ms for Go's monitor thread, which makes half of a node's switches | 6 to 10% fewer switches in all at 20 and 64 shards, and no more statements. |
+| Epochs of 25 ms, and 10 when pressed, at 20 shards | 40% fewer writes, one more idle core, and 36,200 against 39,400. |
+| Two threads for each gateway at 20 shards | 41,700 against 41,400. At 35,000 offered the p99 was 154 ms against 118. |
+| A full nest takes a processor that is nobody's home, however busy | 42,100 against 41,400. |
+
+## Admission was a wrong guess too
+
+At 20 shards, 3.6 cores idle with admission switched off, just as with it. Without nests and seats 3.1 do, evenly over the processors. Yet 49 or more threads are ready for 95% of the time, on 32 cores with the client's. So the work is there, and does not reach the idle processors. The longest wait is now for links, with each gateway's one thread never asleep.
+
+Two causes in Linux would fit, and neither was tested. It may stop looking for an idle processor once they are about 85% busy. And each backend has a scheduling group of its own, by `setsid`, which may make balancing too dear. A cluster started with `kernel.sched_autogroup_enabled=0` would show the second.
+
 ## What to do next
 
-1. Run the first version and this one in turn at 64 shards, with each kind of process's time.
+1. Find why processors idle while threads wait. That is 12 to 15% at 20 shards.
 2. Share flushes among the shards of a machine. Nothing in a shard's own settings makes them fewer.
-3. Keep a cold overload from filling every pool. It ended with 11,400 backends.
+3. Keep pools near the work in flight. With 1,500 attempts admitted there are still 4,700 backends.
 4. An idle primary switches 120 times a second, and a standby 60. The look for bulk writers every 50 ms is the primary's most frequent timer. After a load, the scrub was 40% of an idle primary.
 5. A new shard of three runs `initdb` four times, since each member proves the same program's snapshots. By a profile, the three proofs are about 30% of a new cluster's start.

@@ -6,6 +6,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | --- | --- | --- |
 | [guessing-poolers](guessing-poolers.patch), which still gives wrong answers | bfcc4d14 | [the bug](../bugs/pooler-gives-anothers-id.md) |
 | [scheduling-switches](scheduling-switches.patch); [quieter-members](quieter-members.patch) | c4b7ad92; 5269cf16 | [fixed-costs](../fixed-costs.md) |
+| [machine-window-switches](machine-window-switches.patch), with a file of numbers in `KNOBS` | The commit that adds it | [machine-windows](../machine-windows.md), [fixed-costs](../fixed-costs.md) |
 | [reads-always-import](reads-always-import.patch), [reads-unbatched](reads-unbatched.patch) | da2364b | [lanes](../lanes.md) |
 | [moves-keep-plans](moves-keep-plans.patch) | 809b2c62 | [relocation](../relocation.md#keeping-the-backends-plans) |
 | [hot-seller](hot-seller.patch), a load and no design | 0371d70b | [additive](../additive.md), [backlogs](../backlogs.md) |
