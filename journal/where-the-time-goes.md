@@ -169,6 +169,23 @@ The first of the three changes is done, and the third nearly so: the two machine
 - The pools filled: 16,000 processes on 64 primaries. Whether fewer would do better was not tried.
 - About 59 transactions a second wait until their clients give up, by the waits those for the hottest sellers' rows.
 
+## With a window for each machine
+
+A fifth set of machines ran 9f3c9bc0, and then that with the gate's windows for machines, each at 150,000/s on backends that had just been started. The second then ran the whole main job. Each is one run, and every answer and invariant checked out. The first came straight after the load, which may have cost it something.
+
+| | 9f3c9bc0, 90 s | With the windows, 90 s | The same, ten minutes with two kills | 124336d6, above |
+| --- | --- | --- | --- | --- |
+| Goodput | 103,900 | 123,900 | **123,200** | 125,800 |
+| Refused, abandoned | 1.1%, 39% | 14%, 0.06% | 16%, 0.07% | 13%, 0.07% |
+| Members' time that was stolen, and idle, % | 13, 21 | 13, 18 | 11, 19 | 6, 19 |
+| Wait for admission, single-shard and multi-shard, ms | 179, 354 | 18, 26 | 29, 41 | 14, 21 |
+| Multi-shard wait for rows; for epochs, prepares, commits and durability | 124; 57 | 125; 61 | 158; 52 | 159; 38 |
+| µs a statement: all, primaries' backends, their nodes | | | 593, 246, 159 | 601, 251, 161 |
+
+- **From cold, the older gate still took this open loop for a closed one.** The newer one refuses at once.
+- **The longer epochs and the hurried hot rows show no gain here.** The cost of a statement and the wait for rows are what they were, and commits take a third longer. The hosts differ, so neither is a loss shown. A run with and without them on one set of machines would decide it.
+- What stands in the way is as before: busy machines with 16,000 backends, and the hottest sellers. Exports restarted 41 times, and the changes of primary were not counted.
+
 ## Not explained, and not measured
 
 - In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
