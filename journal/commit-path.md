@@ -114,3 +114,7 @@ First remove the stalls, and repeat the whole runs. If shared logs then hold 15%
 4. **Write both logs side by side.** A standby may then be ahead of its primary's disk. `CheckFork`, `writtenMark` and the standby's `sharedMark` in `shard/postgres` all assume that it never is.
 
 The stand-ins had eight primaries to a log. A machine with fewer gains less, and with one, the design with votes gained 4%.
+
+## Looked at again
+
+With the stalls partly explained, the first step above was weighed once more and not begun. Shared logs saved 3 to 11% of the processor time here. [Longer epochs for patient clients](patience.md) take 4% out of the same flushes with no change of protocol, which leaves less to gain. And the widest checkouts, which make the p99, spend about a fifth of their time in the commit.

@@ -103,3 +103,30 @@ Choosing the hottest row's shard as the home had cost transfers on 100 rows a sh
 | 8 shards, pipelined | 731; 797 | 778; 775 |
 
 With a warm-up of 1 or 2 s on busy cores, the new build's shards seemed to take up to half as much again, with or without hot rows. Part of that is standbys starting their spare backends anew after the benchmark's DDL.
+
+## How long a checkout holds the hottest seller
+
+At [full size](where-the-time-goes.md#once-the-gates-refuse) waits for rows were 159 of a checkout's 409 ms. The hottest seller gets 27 credits a second, half of them interactive. A checkout that has such a credit has 2.8 items on average, so 1.4 updates and 2.8 inserts follow it. This table is arithmetic, in round trips.
+
+| An interactive holder that had to wait | Now | Floor |
+| --- | --- | --- |
+| Its answer waits until the last holder's commit is durable | 1 | 0 |
+| Its other shards [confirm their locks](excuses.md#lost-locks) | 1 | 0 |
+| That answer, and later `COMMIT`, between shard, gateway and client | 1.5 | 1.5 |
+| 4.2 statements, each from the client to a shard and back | 8.4 | 8.4 |
+| The votes, their standbys, and the trip to the home | 2.5 | 2.5 |
+| All | 14.4 | 12.4 |
+
+A pipeline holds it for about four trips, and for next to none at the floor. So the row is full at 4 ms a trip, and **at the floor it would be full at 6 ms**. A bare trip there took 4 to 7 ms, before any queue for a processor. No shorter path ends that backlog. Only [declared additions](additive.md) do.
+
+| A holder should not wait for | Was it so? |
+| --- | --- |
+| Admission | Yes. It has its place from its first statement. |
+| A beat | Yes at `REPEATABLE READ`. Otherwise its beats are hurried from its fourth batch on. |
+| A third durable write | Yes, if it is interactive or has queued: the row's shard is then the home. |
+| An epoch on the row's shard | Yes, if someone queues there. |
+| An epoch on its other shards | **No**, below ten trips. They do not see the queue, and the row was held through up to 10 ms of theirs. |
+
+Now an attempt that learns of a row which is taken several times a second is `Pressed` on all its shards. By arithmetic that takes 5 to 7 ms off such a hold on a full machine, or about a tenth at full size. It was not timed, since the smaller shapes have no row that is busy enough to show it.
+
+The first two rows of the first table were left. They are a seventh of the hold, and each needs a new argument for what a row count may reveal.
