@@ -117,4 +117,4 @@ The stand-ins had eight primaries to a log. A machine with fewer gains less, and
 
 ## Looked at again
 
-With the stalls partly explained, the first step above was weighed once more and not begun. Shared logs saved 3 to 11% of the processor time here. [Longer epochs for patient clients](patience.md) take 4% out of the same flushes with no change of protocol, which leaves less to gain. And the widest checkouts, which make the p99, spend about a fifth of their time in the commit.
+With the stalls partly explained, the first step above was weighed once more and not begun. Shared logs saved 3 to 11% of the processor time here. [Longer epochs for patient clients](patience.md) take 4% out of the same flushes with no change of protocol, which leaves less to gain. And the widest checkouts, which make the p99, spend about a sixth of their time in the commit.

@@ -33,6 +33,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [borrowed-stacks](borrowed-stacks.patch) | 61fd3c8 | [keyed-path](../keyed-path.md) |
 | [short-path-turns](short-path-turns.patch), with `XP=0,64,1024`; [fewer-maps](fewer-maps.patch) | 6306583a | [short-path](../short-path.md) |
 | [huge-pages](huge-pages.patch) | 79f3dd17 | [huge-pages](../huge-pages.md) |
+| [haste-turns](haste-turns.patch), run by its `turns.sh` | 44833943 | [patience](../patience.md#saving-the-widest-checkouts-time-not-settled) |
 | [patience-turns](patience-turns.patch), run by its `turns.sh`, on top of huge-pages | 9cd6f660 | [patience](../patience.md) |
 | [real-shape-runs](real-shape-runs.patch), run by its `explain-stalls` | 9cd6f660 | [real-shape](../real-shape.md) |
 | [real-shape-turns](real-shape-turns.patch), run by its `both` | 44833943 | [real-shape](../real-shape.md) |
