@@ -60,7 +60,7 @@ Sparing a beat is worth 9 ms to the widest checkouts, and the fifth of them at `
 | A hurried epoch opens at once | +6 | 57 | 61 | 3.4 | 47 |
 | The prepared flush, patient beats 4 ms apart, and epochs hurried from 13 trips | +2 | 51 | 63 | 3.7 | 43 |
 
-Only B's shorter wait for beats came in all three runs. In each, about 45% of the widest checkouts' time was on links, which here means waiting for a gateway or a node to run. The backends had 17%, and the commit 15%. **Next:** repeat these turns on a quiet host, with A to E together and without each in turn.
+No row stands out from that noise, though A to E together look best. About 45% of the widest checkouts' time was on links, which here means waiting for a gateway or a node to run. The backends had 17%, and the commit 15%. **Next:** repeat these turns on a quiet host, with A to E together and without each in turn.
 
 ## The distance left
 
