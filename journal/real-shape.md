@@ -61,7 +61,7 @@ Its threads ran for 1.75 cores, and waited for 1.6 to 1.8. At the kill they wait
 
 **A gateway's group now weighs as much as its threads.** That is what it has anyway in a control group, where there are no such groups. More weight only spends idle time. With one thread nothing changes, so the batches that [an earlier trial](seats.md#what-was-tried) lost are kept. It takes `CAP_SYS_NICE`, and without that things stay as they were.
 
-The turns set the weight from outside, and kept it at −6. The product's rule follows the threads, and no whole run has timed it.
+The turns set the weight from outside, and kept it at −6. The product's rule follows the threads, and was not timed by itself.
 
 ## The kills
 
@@ -90,6 +90,14 @@ Only 7 to 49 processes started then, so the backlog reaches backends that are op
 - **That one shard runs away as its pool grows.** At this shape the bursts outside the kills mostly started under 15 processes on all shards together. A pool that did not grow while two of its backends waited for a processor started as many: 127 at the gateway's kill against 130, and 334 before it against 227. So that rule was not kept, and the pool is as it was.
 - **That `g0` is busier in each burst.** The script compares a burst with the whole run, for half of which that gateway was dead. It also blames checkups for any excess of the node's own backends. Read its causes with care.
 - **That page faults make a kill dear.** Huge pages halved them there, and the gateway's kill cost the same.
+
+## One whole run
+
+Commit bd67681b ran 11,000 statements a second for 300 s on the same shape, alone, with the kills at 100 and 200 s. **It held, barely:** the p99 was 25.1 ms, and 49.7 for checkouts, of which 0.97% were late. A statement cost 623 µs, nothing was refused, and every check passed. No older build ran beside it.
+
+| Seconds' worth, of 3 allowed | The gateway's kill | The primary's | Two audits | The first 7 s | No stall |
+| --- | --- | --- | --- | --- | --- |
+| | 0.42 | 0.47 | 0.28 | 0.28 | 1.42 |
 
 ## What to do next
 
