@@ -24,6 +24,19 @@ func TestAClaimKeepsAwayFromStrays(t *testing.T) {
 	s.Want("500|500", "SELECT count(*), count(DISTINCT id) FROM jobs")
 }
 
+func TestAMergeOffTheShardKeyMatchesNoStrays(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY, v int)", "SELECT create_distributed_table('t', 'k')", "INSERT INTO t SELECT g, g FROM generate_series(1, 40) g")
+	finish := c.SplitAndHold(t, 0)
+	s.Run("UPDATE t SET v = -v WHERE k > 0")
+	s.Want("MERGE 41", `MERGE INTO t USING (SELECT generate_series(1, 40) UNION SELECT -1) s (v) ON t.v = s.v
+		WHEN MATCHED THEN UPDATE SET v = 0 WHEN NOT MATCHED THEN INSERT VALUES (s.v + 100, s.v)`)
+	finish()
+	s.Want("80|40|1", "SELECT count(*), count(*) FILTER (WHERE k = v + 100), count(*) FILTER (WHERE v = 0) FROM t")
+}
+
 func TestAnUpdateThatNeedsShardZeroKeepsAwayFromStrays(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Splits: 1})

@@ -24,7 +24,7 @@ func (r *Run) sift(q *plan.Query, s *txn.Statement, t target) (rewritten bool) {
 	switch {
 	case q.AvoidsStrays(t.shard):
 		s.Access.Care |= shardwire.Sifted
-	case !t.keys.All && !t.shared && (t.keys.Hashes != nil || !q.Access.Keys.All):
+	case !t.keys.All && !t.shared && !q.Merges && (t.keys.Hashes != nil || !q.Access.Keys.All):
 		s.Access.Care |= shardwire.If(q.KeepsKeys(), shardwire.Sifted)
 	default:
 		first, last := r.env.Catalog.Ranges.Bounds(t.shard)

@@ -178,6 +178,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Spreads, err = a.mustSpread(); err != nil {
 		return nil, err
 	}
+	q.Merges = slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Write.GetMergeStmt() != nil })
 	q.Whole.Route, q.Whole.Effect, q.Whole.Blind = route, a.effect, q.Access.Blind()
 	if q.arbitrates = a.arbitrated != nil; route.All && !q.Spreads && len(a.catalog.TableKeys()) > 0 {
 		q.Lookup = a.lookup()
