@@ -79,3 +79,24 @@ func TestAMergeThatSyncsATable(t *testing.T) {
 	c.Want("MERGE 1", "WITH a AS (UPDATE synced SET n = 5 WHERE k = 13 RETURNING id) MERGE INTO synced t USING a ON t.id = a.id + 1 WHEN MATCHED THEN DELETE")
 	c.Want("13|5", "SELECT k, n FROM synced")
 }
+
+// One source row matches many keys on each shard, and a snapshot must not move past the change of any.
+func TestAMergeOffTheShardKeyConflictsWithReadersOfAllItsMatches(t *testing.T) {
+	c, reader := connect(t), connect(t)
+	c.RunEach("CREATE TABLE matched (k int PRIMARY KEY, kind int, n int); SELECT create_distributed_table('matched', 'k')",
+		"INSERT INTO matched SELECT generate_series(1, 40), 0, 0 UNION ALL SELECT 0, 1, 0")
+	defer c.Run("DROP TABLE matched")
+	for k := 31; k <= 40; k++ {
+		reader.Run("BEGIN")
+		seen := reader.Run("SELECT n FROM matched WHERE k = %d", k)
+		c.Run(`MERGE INTO matched m USING (VALUES (0)) s (kind) ON m.kind = s.kind
+			WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (100, s.kind, 0)`)
+		c.Run("UPDATE matched SET n = n + 1 WHERE k = 0")
+		if _, err := reader.Try("UPDATE matched SET n = n + 1 WHERE k = 0"); err == nil {
+			reader.Want(seen, "SELECT n FROM matched WHERE k = %d", k)
+		} else if !strings.Contains(err.Error(), "40001") {
+			t.Error(err)
+		}
+		reader.Run("ROLLBACK")
+	}
+}

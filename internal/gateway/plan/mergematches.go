@@ -49,7 +49,9 @@ func (b *builder) mergeByMatches(bound *scope.Statement) (fragment, error) {
 			merge.ReturningList = slices.Replace(merge.ReturningList, i, i+1, tree.Target("", tree.Star(name)), tree.Target("", tree.Star(q.Target.Name)))
 		}
 	}
-	return b.dealMerge(q.Write, &physical.Deal{Step: placed.step, Column: width + 2, Type: r.KeyColumn().Base})
+	f, err := b.dealMerge(q.Write, &physical.Deal{Step: placed.step, Column: width + 2, Type: r.KeyColumn().Base})
+	f.step.AnyKey = true // a row is dealt by only one of its matches on a shard
+	return f, err
 }
 
 // matchingObstacle says why mergeByMatches does not apply, or returns "".
