@@ -127,6 +127,11 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, 5269cf16 | the third, idle but for compilers | 13 min 50 s | 15,600 | `TestShardServesWhileItsFormerPrimaryReadsItsFiles`, since the machine was [too quick](tests-that-failed-by-chance.md) |
 | Gate, 124336d6 | the same, at a time when its host stole much | 17 min 49 s | 16,900 | none |
 | Deep, 124336d6, whole | the same, idle | 19 min 16 s | 19,000 | none |
+| Gate, 54754d3e | the same, idle but for compilers | 14 min 14 s | | Two upgrade tests, for [a real bug](bugs/partition-bound-runs-key-as-superuser.md), and `TestTheFirstSplitForeseesTheStatementsOfCalls`, whose refusal had been lifted |
+| Gate, 9f3c9bc0 | the same | 12 min 15 s | | `TestRollbackThatACrashTakesBackRaisesNoAlarm`, by [a race of its own](tests-that-failed-by-chance.md), and two planted bugs whose line had changed |
+| Gate, bd67681b | 24 of its processors, with other tests on the rest | 18 min 14 s | | none |
+| Gate, 343daae3 | | stopped in its first minute, for [a bug found by reading](bugs/merge-hides-its-other-matches.md) | | |
+| Gate, 93b3aaab | the same, idle | 12 min 5 s | | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

@@ -93,3 +93,47 @@ The same ran at 10,000 a second for 60 s, with a gateway killed at 20 s and a pr
 | Seconds that the machine waited for its host | 0.4; 0.4; 1.4 | 0.4; 22; 0.4 |
 
 The gateway's death costs more than the primary's: 0.7 to 2 s worth of late transactions against 0.2 to 0.4, mostly in admission and links. Nearly all late ones were on the gateway that was left. Here the new build took about 2% more processor time in its two undisturbed runs.
+
+## The manual's figures for 6faccf41
+
+**The main job holds a p99 of 50 ms at 12,000 statements a second on ten cores**, in three runs of three. The release before, 55ffa9f, misses it there in all three. Nothing was refused or abandoned. No higher rate was tried, and the target is 18,750.
+
+| 12,000 statements/s offered, 120 s | 55ffa9f | 6faccf41 |
+| --- | --- | --- |
+| multi-shard p99, ms | 53; 65; 59 | 38; 46; 38 |
+| single-shard p99, ms | 22; 27; 24 | 14; 18; 15 |
+| multi-shard p50, ms | 13.6; 16.3; 14.2 | 9.2; 11.8; 10.6 |
+| multi-shard p99.9, ms | 98; 131; 141 | 91; 108; 125 |
+| goodput | 11,981; 11,970; 11,981 | 11,951; 11,930; 12,000 |
+| server CPU, µs a statement | 609; 637; 616 | 550; 584; 561 |
+
+- **It needs a quiet machine.** While other tenants took processor time, both builds missed the limit at 8,000, and at worst refused over 1%.
+- **The closed loop got slower.** With 400 sessions for 10 s, 40046c7c ran at 21,607, 23,150 and 6,554 statements a second, against 55ffa9f's 23,555, 26,025 and 13,218. Only the first pair had a quiet machine.
+- **The data fits in the shared buffers.** Otherwise the [page guard](../docs/failover.md#the-page-guard) costs much more.
+
+The builds took turns on 32 virtual AMD EPYC cores, with PostgreSQL 15 on ext4. Each run had a fresh cluster of 8 shards of 3 with two gateways, and no fault.
+
+```sh
+export PGSSLMODE=disable
+taskset -c 0-9 sluice up --shards 8 --shared-buffers 512MB
+taskset -c 10-15 sluice bench pellbrook --threads 4 --scale 0.03 --exports 1 \
+    --sessions 2500 --rate 12000 --warmup 15s --duration 120s
+```
+
+### Ten minutes with two kills
+
+**With four exports, scale 0.125, and a gateway and a primary killed, no rate has been seen to hold.** This is one run of 3ac36cda at 8,000 statements a second, on the same kind of machine. Nothing was refused or abandoned.
+
+| | p50, ms | p99 | p99.9 | Late |
+| --- | --- | --- | --- | --- |
+| single-shard | 3 | 35 | 145 | 0.42% |
+| multi-shard | 12 | 93 | 356 | 4.16% |
+
+Until the gateway's kill, 0.9% of the multi-shard transactions were late. That kill made 1.6 s worth of them late, and the primary's under 0.4 s. But about 5% were late for as long as one gateway served alone. Runs of 90 s at 12,000 missed by far, while other tenants took processor time. [The journal](warm-failover.md#the-whole-job) has them.
+
+```sh
+export PGSSLMODE=disable
+taskset -c 0-9 sluice up --shards 8 --shared-buffers 1GB
+taskset -c 10-15 sluice bench pellbrook --threads 4 --scale 0.125 --sessions 2500 \
+    --rate 8000 --warmup 5s --duration 600s --kill-gateway 200s --kill-primary 400s
+```
