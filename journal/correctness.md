@@ -92,7 +92,7 @@ An earlier build (81f4ed6) had the rule, the rounds and the guard's filter, but 
 
 ## What the fixes since 0.4.0 cost
 
-The main job at 12,000 statements a second, in an open loop. The builds took turns on an otherwise idle machine, by [the manual's method](../docs/benchmarks.md#the-main-job-today), but with 10 s of warm-up and 40 s measured. These are all the runs.
+The main job at 12,000 statements a second, in an open loop. The builds took turns on an otherwise idle machine, by [the manual's method](main-job-figures.md#the-manuals-figures-for-6faccf41), but with 10 s of warm-up and 40 s measured. These are all the runs.
 
 | | ab35effb | 172a1c15 |
 | --- | --- | --- |

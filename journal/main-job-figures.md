@@ -2,7 +2,7 @@
 
 ## The question
 
-The beat, cheaper nodes and the gateway's shorter stalls had each been measured alone, and often beside a second cluster. What rate do they hold together? [Benchmarks](../docs/benchmarks.md#the-main-job-today) has the method. Each build ran its own client, and every check passed in every run, with nothing abandoned.
+The beat, cheaper nodes and the gateway's shorter stalls had each been measured alone, and often beside a second cluster. What rate do they hold together? [Benchmarks](main-job-figures.md#the-manuals-figures-for-6faccf41) has the method. Each build ran its own client, and every check passed in every run, with nothing abandoned.
 
 ## Steps of 25 s
 
