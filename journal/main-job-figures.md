@@ -137,3 +137,7 @@ taskset -c 0-9 sluice up --shards 8 --shared-buffers 1GB
 taskset -c 10-15 sluice bench pellbrook --threads 4 --scale 0.125 --sessions 2500 \
     --rate 8000 --warmup 5s --duration 600s --kill-gateway 200s --kill-primary 400s
 ```
+
+## Twenty shards, before and after patient clients
+
+124336d6 and 93b3aaab, without its two fixes of `MERGE`, took three turns of 25 s at 30,000 statements a second, and then in a closed loop. The host took hundreds of seconds from the first two pairs, which refused work. In the third the multi-shard p99 was 77 and 59 ms, and the closed loop did 49,000 and 44,500. **So the closed loop may have lost 9%,** by one pair.
