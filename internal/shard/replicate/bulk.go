@@ -32,18 +32,10 @@ func (s *Stream) paceWriters(timer *alarm.Alarm) {
 		// On a busy machine a bulk write could be over before a first look had its backend. A failure here leaves it to that look.
 		connect.Do(func() { _, _, _ = s.config.Primary.FindWriters(s.ctx) })
 		// No commit tells of a bulk write's WAL, and a look at the files costs less than a query.
-		if limit, flushed := s.limit(&b, 0, 0); flushed > limit || b.usesCredit(flushed) || s.whileOpen(func() bool { return isWritten(files, flushed+leastBacklog/2) }) {
+		if limit, flushed := s.limit(&b, 0, 0); flushed > limit || b.usesCredit(flushed) || isWritten(files, flushed+leastBacklog/2) {
 			s.watchBulk(&b)
 		}
 	}
-}
-
-// whileOpen keeps the directory's descriptor from being closed during a test. It reports false if the term's end has done so.
-func (s *Stream) whileOpen(test func() bool) (passed bool) {
-	if dir, err := s.config.Dir.SyscallConn(); err == nil {
-		_ = dir.Control(func(uintptr) { passed = test() })
-	}
-	return passed
 }
 
 func (s *Stream) limit(b *brake, end, added wal.LSN) (limit, flushed wal.LSN) {

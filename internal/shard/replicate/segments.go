@@ -33,13 +33,15 @@ var errReplaced = errors.New("another file has taken its name")
 // ReadAt is that of a wal.Log.
 func (r *Segments) ReadAt(p []byte, from wal.LSN) error {
 	offset := from % wal.SegmentSize
-	err := r.open(from - offset)
-	if err == nil {
-		err = r.readFile(p, int64(offset))
-	}
-	if err == nil {
-		err = r.checkName()
-	}
+	err := r.withDir(func(dir uintptr) error {
+		if err := r.open(dir, from-offset); err != nil {
+			return err
+		}
+		if err := r.readFile(p, int64(offset)); err != nil {
+			return err
+		}
+		return r.checkName(dir)
+	})
 	for _, loss := range [...]error{errReplaced, io.EOF, unix.ENOENT, unix.EIO, unix.EACCES, unix.EISDIR, unix.EUCLEAN, unix.EBADMSG} {
 		if errors.Is(err, loss) {
 			return &wal.Fault{At: from, What: "cannot be read from " + r.History.SegmentName(from) + ": " + loss.Error()}
@@ -48,13 +50,22 @@ func (r *Segments) ReadAt(p []byte, from wal.LSN) error {
 	return err
 }
 
-func (r *Segments) open(start wal.LSN) error {
+// withDir keeps Dir's descriptor from being given out again meanwhile. Readers can outlive their term, which closes Dir.
+func (r *Segments) withDir(use func(dir uintptr) error) error {
+	dir, err := r.Dir.SyscallConn()
+	if err == nil && dir.Control(func(fd uintptr) { err = use(fd) }) != nil {
+		return ErrEnded
+	}
+	return err
+}
+
+func (r *Segments) open(dir uintptr, start wal.LSN) error {
 	if r.file != nil && r.start == start {
 		return nil
 	}
 	r.Close()
 	name := r.History.SegmentName(start)
-	fd, err := unix.Openat(int(r.Dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(int(dir), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
@@ -76,8 +87,8 @@ func (r *Segments) readFile(p []byte, offset int64) error {
 
 // checkName fails unless the open file is the one that recovery would read. PostgreSQL renames
 // an old segment and overwrites it, and silently makes a new one in place of one that is lost.
-func (r *Segments) checkName() error {
-	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, r.Dir.Fd(), uintptr(unsafe.Pointer(r.path)), 0, unix.STATX_INO, uintptr(unsafe.Pointer(&r.stat)), 0)
+func (r *Segments) checkName(dir uintptr) error {
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, dir, uintptr(unsafe.Pointer(r.path)), 0, unix.STATX_INO, uintptr(unsafe.Pointer(&r.stat)), 0)
 	if errno != 0 {
 		return errno
 	}

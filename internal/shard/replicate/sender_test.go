@@ -56,3 +56,25 @@ func TestARecycledSegmentIsNotSent(t *testing.T) {
 		t.Error("a segment was read although another file has its name")
 	}
 }
+
+func TestAReaderThatOutlivesItsTermFindsNoDamage(t *testing.T) {
+	dir, err := os.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir.Name(), wal.SegmentName(2, wal.SegmentSize)), []byte("x"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	log := Segments{Dir: dir, History: wal.History{Timeline: 2}}
+	defer log.Close()
+	if err = log.ReadAt(make([]byte, 1), wal.SegmentSize); err != nil {
+		t.Fatal(err)
+	}
+	go dir.Close()
+	for err == nil {
+		err = log.ReadAt(make([]byte, 1), wal.SegmentSize)
+	}
+	if !errors.Is(err, ErrEnded) {
+		t.Errorf("got %v, want %v", err, ErrEnded)
+	}
+}
