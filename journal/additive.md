@@ -45,3 +45,40 @@ Its checker needed a new notion: a trial is right wherever its row exists, which
 | 10 ms | Yes | 705; 549; 532 | 0.43; 0.49; 0.26 | 8; 3; 3 |
 
 With the declaration the p99 is that of the widest checkout's 45 trips. The few restarts are about as many as buyers' debits of owed rows would give.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Which statements are put off
+
+Each assignment must be `column = column ± amount` on a declared column, where the amount is arithmetic on constants and parameters. `WHERE` must give a whole unique key and nothing else, and there may be no `RETURNING`, `FROM` or `WITH`.
+
+Such a statement still locks its row at once:
+
+- in a reference table, by way of a partition, in stored code, or under update triggers, rules or row security;
+- at `SERIALIZABLE`, or inside a savepoint;
+- if the transaction may already have locked or written the row, or has run DDL, `LOCK` or code that may use any table;
+- at `REPEATABLE READ`, if it may have read the row, or has made another kind of write on that shard under its snapshot;
+- in a batch of over 16 statements, or once 64 additions are owed;
+- in a rerun, if the last run had to apply its additions early, or the last two were restarted by other uses of their rows.
+
+A transaction that comes whole with its commit owes nothing. Its hottest declared row is simply changed last.
+
+### When they are applied
+
+Inserts of plain values may follow an addition, and so may statements that find and lock other rows by their keys. Anything else first applies what is owed, and keeps those locks: a read, stored code, a sequence's value, an advisory lock or unlock, DDL, or a statement inside a savepoint. So the transaction reads its own additions, and "add, count, insert" stays safe. To keep the gain, **read and insert `serial` rows before the addition.**
+
+An addition is applied with the role and settings that it was sent under.
+
+### New reasons for 40001
+
+| Between the addition and its application | |
+| --- | --- |
+| Another transaction locks or changes the row by its key, other than by an addition, and commits. | All who owe on that row restart. One that does not name the row by its key only comes first. |
+| The row is deleted, or the sum overflows. | The rerun gets PostgreSQL's answer. |
+| The table is altered, or its shard fails over or splits. | None of these waits for what is owed. |
+| The row stays locked for a second while the commit's other shards are prepared. | |
+| Additions go to over 65,536 other rows of that shard. | |
+
+Locks are also taken in another order than the statements', so a transaction that both adds and locks can deadlock with one that does the opposite. At `REPEATABLE READ`, one that adds and then reads other rows of that table gets 40001 if they and something that it read before have both changed.

@@ -101,3 +101,64 @@ An object cannot grow, and a WAL segment or a file of points grows every second.
 | **The same, under a new name each time, and delete the one before** | Chosen. One more request a second, and no object of the log is ever replaced. |
 
 Only `latest` is replaced, and an older one there does no harm, since the files of points list it too. The library is minio-go, given static keys: a default chain of providers would also ask a metadata address for a role.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Keeping an archive
+
+Give every shard node the same `--archive`. On several machines that must be one shared file system that honours `fsync`, mounted before the nodes start. The flag applies from a node's next start, and points begin once every shard's primary has it and a first base backup.
+
+- One directory serves one cluster. Another cluster's is refused, and so is one that has gone on since a copy of the cluster's disks was made, if that copy is started.
+- A point is announced only after shard 0's primary has found every shard's base backup, history and WAL in its own archive.
+- It holds all data and password hashes, compressed and not encrypted. Only the nodes' user can read it.
+- It reaches back for `--archive-keep`, a week by default. The latest point is never removed. Time for which the cluster was stopped does not count, and neither does a jump of the clock.
+- A standby takes a base backup seven times in that period, or the primary if no standby can. One whose mount of the archive has not answered for 30 s is passed over. A member that shows damage takes none, and the last good one stays until there is another. Allow room for nine of each shard, and eight days of WAL.
+- Each point holds commits back for two round trips from shard 0's primary. If a node fails just then, that can last 200 ms. Without an archive none of this runs.
+
+`sluice status` shows the latest point, its age, and why the last attempt failed. The primary of shard 0 exports the age as `sluice_archive_age_seconds`, and the alert `SluiceArchiveBehind` watches it.
+
+| When | Then |
+| --- | --- |
+| A shard has no primary | There are no points until it has one. Its successor goes on with the WAL, with no gap. |
+| The archive is full or away | Commits go on, and `status` and the log say why. Archiving catches up by itself. Old backups are still removed from a full one, so a shorter `--archive-keep` makes room. |
+| A base backup would not fit: on the archive's disk, or in an object of 5,000 GiB | It is not begun, and the shard's log and `status` say so. Its size is estimated by compressing samples. Points go on from the last one. |
+| Its directory is empty, or holds another archive | That counts as away, since it may be a bare mount point. If the archive is lost, change it. |
+| Files that new points need have gone from it | The shard writes them again, or takes a new base backup. Points that were listed in lost files are gone, but for the latest. Older WAL is looked for every ten seconds, 8,000 segments at a time, or less often in a slow archive. |
+| It is slower than a bulk write, or hangs | The primary keeps WAL for it, until half of its disk's free space has gone, to whatever use. Points come once it has caught up. |
+| That passes this limit, or an outage outlasts the WAL that members keep, at least a quarter of `--max-wal-mb` | The shard takes a new base backup. Moments in between restore to the last point before them. |
+
+#### Changing the archive
+
+Start the shard nodes with another `--archive`. It may be empty, or a copy of the old one, which keeps the old points. There are no points from when the first primary has the new one until all have.
+
+To begin anew at the same path, first let the cluster serve once with `--archive ''`.
+
+#### In an object store
+
+```sh
+export AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=...
+sluice up --archive 's3://backups/shop?region=eu-west-1'
+sluice up --archive 's3://backups/shop?endpoint=https://minio.internal:9000'
+```
+
+Extra slashes around the path are dropped. The bucket must exist, and the keys need the rights to list, read, write and delete under the path. Shard nodes and `restore` take them from their environment, with `AWS_SESSION_TOKEN` if it is set, and look nowhere else: not in a file, and not for a machine's role. Without `endpoint` and `region`, `AWS_ENDPOINT_URL` and `AWS_REGION` apply, and then Amazon's S3. The store must show each write at once and list keys in order, as MinIO and S3's general purpose buckets do. No web proxy is used. A request fails after 30 s in which no byte has moved. Archiving then tries again, and a base backup goes on after an outage of up to five minutes. A restore repeats a read for up to `--store-patience` (10 minutes), and a base backup's download goes on where it broke off. After that, or if the store denies the request, the restore ends with the file's name.
+
+For Google Cloud Storage, use HMAC keys and `endpoint=https://storage.googleapis.com`. That has been tested only against a mock.
+
+A store should honour `If-None-Match`, by which only one of two clusters that begin the same archive succeeds. Without it archiving works too, and an archive that exists is still refused to another cluster. But two clusters, or two copies of one, that start on the same path within the time of a request can then both write for a moment, and spoil its newest points.
+
+Each shard makes about five requests a second, and more under heavy writes. Old files are removed by 32 requests at a time. A base backup's upload takes 64 MiB of memory, and up to 512 MiB for one of several TiB. Turn the bucket's versioning off, since small objects are replaced every second, and have it remove unfinished uploads.
+
+### Cost
+
+On 0.2.0, which did not yet verify its WAL, archiving took about 4% from the main job's closed loop, which is less than like runs differ: 25,200, 23,100 and 22,900 statements a second against 24,000, 28,300 and 21,900 without. At 14,000 a second the multi-shard p99 was 33, 51 and 47 ms against 35, 36 and 47. Those runs alternated at scale 0.04, on ten cores, with the archive on the same disk.
+
+These are three runs each of `journal/restore/measure.sh`, until a commit on all shards. All members shared three busy cores and one disk with the archive. To copy rows back, `--replicas 1` does a third of the work.
+
+| Shards of three | Base backup | WAL | Seconds |
+| --- | --- | --- | --- |
+| 2 | 50 MB each | 13 MB each | 8, 8, 10 |
+| 1 | 1.2 GB | 180 MB | 16, 15, 15 |
+| 1 | empty | 2.4 GB | 50, 39, 40 |

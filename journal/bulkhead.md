@@ -66,3 +66,20 @@ So the aim of twice the usual p99 was missed in three runs of nine. At the kill,
 - A starts up to 64 backends as the fault begins, and bystanders get the cold ones.
 - A transaction that must record a commit and has used no shard picks one by its session's number, bad or not.
 - Waiters keep their connections, so a pool that they share with others can run dry.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### One bad shard
+
+Transactions that wait for a shard which is down or slow cannot take the other shards from the rest.
+
+A gateway calls a shard a *straggler* once it has been silent for 0.3 s, or its answers have been late that long: by 20 ms more than four times the usual shard's delay. Waits for locks do not count. A statement's own time counts only if it names one row by its key, and the shard's processors are saturated.
+
+- A transaction that waits for a straggler rolls back if it keeps a backend on another shard, and over half of that shard's `--max-backends` were in use at its last statement there. Eight such transactions in the cluster, and at least one on each gateway, may wait all the same, until the straggler has been silent for 3 s.
+- It then waits, holding nothing, for the shard to recover, or half a second if it is only slow. After that it is retried silently, or gets 40001 if it is exposed. `sluice.retry_timeout` bounds the wait.
+- A statement that draws from a sequence counts as waiting for shard 0. So does stored code, once its draw has waited 0.3 s. Four such draws on each shard may wait all the same.
+- Reads of reference tables go to another shard.
+
+Rows that the waiters have locked stay locked. And each waiter keeps its connection, so give an application's pool room for them, or lower `sluice.retry_timeout`.

@@ -120,3 +120,23 @@ A test for the key at the top of each such body would have made all their statem
 ## Keys
 
 A call may look a row up by a global key whose entry is only noted so far. So the notes are taken first, if the call can meet them. Checking foreign keys then too would fail an `INSERT` whose first row refers to its last, so those notes are shelved until all rows are written.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### What holds
+
+| Subject | As in PostgreSQL |
+| --- | --- |
+| Statements | `INTO`, `STRICT`, `FOUND`, `ROW_COUNT`, `FOR`, `RETURN QUERY`, cursors, the outputs of `CALL`, subqueries in expressions and declarations, and `EXECUTE` of queries and writes. |
+| Values | Variables and results keep their domains, lengths, precisions and collations. |
+| Fetching | The volatile functions in a query's select list run only for the rows that a loop, a cursor, `INTO` or an SQL function's caller fetches. Each is then a call for each row. |
+| Locks | A cursor with `FOR UPDATE`, or such a loop that may leave early, locks rows as it fetches them, and at most 3% ahead. Its query must use its tables' primary keys, which must have no collation of their own. It must have no `LIMIT`, `OFFSET`, `WITH`, view, outer join or volatile function. If it also reads tables that it does not lock, that takes `REPEATABLE READ`, and code that does not write those. |
+| Rights | A call has the code's current role, search path and settings, with `SECURITY DEFINER` and `SET` clauses. Policies apply. |
+| Exceptions | A handler undoes the block's work on every shard. It can catch the violation of any key, and gets the error's fields. |
+| Snapshots | At `READ COMMITTED` each call of a volatile function has its own. Those of a `STABLE` function share their statement's. |
+| Order | The `BEFORE` triggers of an `INSERT` or `COPY` run in the order of its rows. `AFTER` triggers follow in that order, once all shards have written, also if rows are skipped or update others. |
+| Deferred triggers | They fire before the commit, or at `SET CONSTRAINTS`, in the order of their statements, and see all that the transaction wrote. Deferred foreign keys are checked in turn with them. |
+| Reference tables | An `AFTER` trigger that calls acts once, and not for each copy. Cascades keep step with it on all shards, at a round trip for each shard whenever it fires. |
+| Text | `\sf`, `pg_dump`, `pg_proc.prosrc` in a select list and `information_schema.routines` show the body without its calls. |

@@ -290,3 +290,124 @@ A model that had not written them read these again.
 | The planted bug of an unflushed commit was replaced. | Both are there, and caught. |
 | Scripts pass over a shard with too few cells. | That stays. It replaced a crash of the clients, and changes only which cells they pick in such a generation. Sums, scans and the final lists cover all. |
 | A witness rolls its `CREATE TABLE` back. | That stays. It would still get 42P07 from the lost commit's table. |
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Checking it yourself
+
+```sh
+sluice verify --duration 10m                    # every kind of fault but long-cut
+sluice verify --faults all,long-cut --duration 1h
+sluice verify --faults kill-primary --count 20  # failover times
+sluice verify --upgrade-to ./sluice-new         # half way and back, then all the way
+sluice verify --restores 50                     # and then restores from its archive
+sluice verify --dsn ... --dsn ...               # a running cluster, with your own faults
+```
+
+`sluice verify` starts a cluster of its own and injects one seeded fault after another. Meanwhile its clients run, interactive and pipelined, at both isolation levels:
+
+- transfers over 2 to 8 shards, some with savepoints, some rolled back, some run again after 40001, and some two to a pipeline;
+- autocommit writes that return up to 200 KiB, and pipelines of autocommit reads around a write;
+- batches of inserts and reads, and `NOWAIT` on rows that a transaction has just let go;
+- bulk loads of up to 32 MB, each followed by a count and a `TRUNCATE`;
+- statements that write one shard or several, writes to a reference table, multi-row `INSERT`, and small and large `COPY`;
+- migrations that rename a column and fill it, and others that copy and empty a table beside its writers;
+- "lock, count, insert" under row, reference row, table and advisory locks, also inside a function or a handler's block, and after an earlier read, or with the count in a trigger or a default of an `INSERT`, upsert or `COPY`;
+- additions to a few additive balances, paid with the commit or before a read or a savepoint, beside others that lock and rewrite them, and "add, count, insert";
+- large sorted reads under such a lock, and reads that also call `nextval` or `pg_notify`;
+- writes whose view, default or trigger reads a reference row that has just changed, and a lone `COPY` whose trigger reads;
+- writes between two reads of the same row, so that a snapshot has reason to move;
+- reads pipelined behind a wait, and writes that read other rows, also while a commit is held back for 200 ms;
+- transfers that a function posts across shards, with an exception handler, a trigger that copies them and a deferred one that checks them;
+- inserts whose key a trigger changes, inserts of a `serial`, and `nextval` by itself and inside a function;
+- transfers that notify, and writes that are retried silently after their `NOTIFY`, with a listener on each gateway;
+- serializable transactions that count rows and add one, with no lock;
+- with `--feed`, a consumer of the change feed, which must have every snapshot as a beginning;
+- queries such as drivers send unasked, after the next id has been noted;
+- sums, scans, visits to one shard after another, consecutive autocommit reads, and reads on another gateway right after a commit;
+- slow exports in four forms, and lookups of transactions that are still running.
+
+A fifth of the time, all of them fight over about a dozen rows.
+
+Each write appends its transaction's number to a list in the row. The final lists show what took effect, how often and in what order. The checker compares every reply with them, and looks for one order of all snapshots and commits that explains each read.
+
+Each restore must hold a beginning of every list, no transaction in part, all that was acknowledged or read before its point, and nothing sent after it.
+
+A broken promise is printed with the transactions and the fault involved, and the command fails. The logs and the whole record are then kept. The seed repeats the choice of faults, but not the timing.
+
+| faults | what happens |
+| --- | --- |
+| `kill-primary`, `kill-standby`, `kill-gateway`, `kill-oracle`, `kill-gateway-and-primary` | kill -9, and a restart up to 4 s later |
+| `kill-postgres`, `kill-backend` | kill -9 of a primary's postmaster, or of any one of its processes |
+| `kill-guard`, `pause-guard` | a member's node, and so its page guard, is killed or paused while its backends read on; after half the pauses it wakes to a dead PostgreSQL |
+| `kill-twice` | a primary, then its successor |
+| `kill-shard`, `kill-all` | all members of a shard, or every node, at once |
+| `lose-primary`, `lose-links` | a primary is killed during a bulk load, or its packets to the gateways are dropped, until its shard commits again; 30 s fails the run |
+| `lose-power` | one member of shard 0 or all three are killed, and their disks drop what was not synced |
+| `stop-primary`, `stop-oracle` | SIGTERM, on which the node hands over |
+| `pause-primary`, `-primary-node`, `-postgres`, `-standby`, `-gateway`, `-oracle` | SIGSTOP for up to 7 s |
+| `isolate-primary`, `-gateway`, `-oracle`, `split`, `primary-without-standbys`, `-meta`, `-gateways` | packets dropped both ways for up to 7 s |
+| `mute-primary`, `deafen-primary`, `gateway-without-primaries` | packets dropped one way |
+| `empty-disk`, `old-disk`, `empty-meta-disk`, `old-meta-disk` | a node restarts with nothing, or with an earlier copy while its leader may die too |
+| `full-disk` | a member of shard 0 or a meta node has no free space for up to 6 s |
+| `full-disks` | all members of shard 0 have 200 MiB free, and one statement would write more; it must give 53100, and the shard go on |
+| `full-spill` | a gateway has no free space, whose buffer is small so that it spills |
+| `full-shm`, `empty-shm` | a primary's `/dev/shm` is full, or loses its files |
+| `no-files-gateway`, `-primary`, `-standby`, `-oracle` | a node can open no file or connection for up to 6 s |
+| `damage-table` | a member restarts with a table's or index's file cut short, half the time with its whole shard |
+| `damage-page` | the same with zeros in a page that its scrub has seen |
+| `damage-member`, `damage-meta` | a node restarts with a file or folder missing or zeroed, or with a flipped bit in the oracle's record |
+| `damage-small-file` | a member restarts without its timelines' histories, or with zeros in a relation map or its bounds |
+| `damage-primary`, `damage-standby` | a table's or index's file is removed under a running member |
+| `damage-primary-wal`, `damage-standby-wal` | a running member's current WAL segment gets a flipped bit, is cut or is removed; perhaps the standbys reconnect or its PostgreSQL crashes, and then the shard is killed |
+| `hang-meta-disk`, `hang-member-disk`, `hang-successor-disk` | writes to the disk of a meta node or a member of shard 0 wait for up to 8 s, also during a switch to it |
+| `swap-addresses` | one shard restarts at the addresses of another, which stays down or takes the first one's |
+| `freeze-receiver`, `freeze-receivers` | one standby or both get no WAL for up to 5 s, while leases go on |
+| `lag-one-and-kill`, `lag-both-and-kill` | the same, and then the primary dies with what they lack |
+| `lag-and-lose-disk` | one standby is behind, the primary comes back empty, and the other standby is paused |
+| `restart-beside-down` | one member stays down while the other two restart, each and then both; the shard must commit after each |
+| `lag-and-old-standby`, `-old-primary`, `-reboot`, `-old-floor` | one standby is behind, another member dies, and the third restarts twice on an old disk, with its floor, without it, or with an old one |
+| `in-doubt-rewind`, `in-doubt-copy` | while a home is paused, a participant's member is rewound or copied, and then leads |
+| `vacuum` | no fault, but `VACUUM` and `TRUNCATE` shorten and replace the files of a table with every kind of index |
+| `move-table` | no fault, but one of the clients' tables gets another placement, and then its own again |
+| `slow-disk`, `slow-disk-and-kill` | a member's disk takes writes only every 50 to 400 ms; then, if that was a standby, its primary dies |
+| `heavy-write`, `full-link`, `full-link-write` | one transaction writes 100 MB; a primary can send only 10 to 40 Mbit/s; that write meets a link of 150 to 600 Mbit/s |
+| `heavy-memory`, `heavy-sort` | one statement's backend is killed wherever it runs, and must give 57P02 the second time; a sort is larger than the disk, and must give 53400 |
+| `zone-kill`, `zone-pause`, `zone-cut` | a third of the nodes at once: one of each group, and every third gateway |
+| `clock-primary`, `-gateway`, `-oracle`, `-all` | the wall clock of one node and its PostgreSQL, or of each, steps back and forth 200 times, by a millisecond to three days, and then stays ahead |
+| `clock-and-kill` | all clocks disagree while a primary and the oracle die and start again |
+| `long-cut` | a zone's members and meta node are cut off for 30 to 130 s; once they are back, another zone's die |
+| `shard-split`, `shard-split-fault`, `shard-split-interrupt` | a shard is split: undisturbed, with a kill, pause or partition at some step, or with the command ended and the split perhaps abandoned. After `--splits` of them (2), one is only begun and abandoned |
+| `overlap-kill`, `-pause`, `-partition` | during such a fault, a second kill, pause, partition or empty disk, which may strike a new leader |
+| `overlap-damage`, `-hang`, `-swap` | a kill or partition just after damage to WAL or a page, while a disk hangs, or while addresses are swapped |
+| `overlap-vacuum` | a loss of power, a crash, a rewind or a new copy during that vacuum |
+| `overlap-move` | a kill, pause, partition or empty disk while a table moves |
+| `overlap-rejoin` | a kill, pause or partition while killed or emptied nodes rejoin |
+
+For each kind the report gives two times. The outage is the longest that the shard of a struck primary committed nothing. The wait is the longest that any short statement took on a gateway that was spared.
+
+Partitions and full disks need root and iproute2, and hung disks and losses of power also loop devices, `mkfs.ext4` and `fsfreeze`. Each node then runs in a network namespace made for the run, and the disks that may fill are in memory. Clocks are stepped by a library that the nodes preload, which needs `cc` to build. The machine's own network, disks and clock are not changed.
+
+#### What it does not check
+
+- **Torn pages, and a meta node's loss of power.**
+- **Restores beside clock jumps.** It chooses their moments by the time of day, so `--restores` leaves the `clock-` faults out.
+- **More than two faults at once.** The cluster is healthy before each fault or pair begins.
+- **A log that ends in the middle of a record at a segment's end.** Its other writers make that too rare. `internal/shard/postgres` has a test for it.
+- **The limits of the retry boundary**, to the byte. `test/session` and `test/transactions` check those.
+- **SQL beyond its own statements.** `test/differential` and `test/sql` compare that with PostgreSQL.
+- **Errors that tell of a lost commit**, such as a duplicate key. `test/failover` checks those.
+- **Every pair of locks.** `test/lockrule` compares a generated table of them with PostgreSQL.
+- **Session-level advisory locks**, which `test/session` and `test/schema` check.
+- **Other DDL than those migrations and `TRUNCATE`**, such as distributing a table or building an index.
+- With `--dsn` it cannot know of faults, so it accepts any lost connection or late lock.
+
+The record is held in memory, at about 1 KB a transaction.
+
+### The long run
+
+24 machines each ran `sluice verify --clients 48 --duration 10m` on 505ae8f. The 23 runs that were judged had 6.7 million transactions, about 2,500 faults and 46 splits, and no lost write or wrong answer. Two of them failed `recovery`, because a meta node that had run out of descriptors exited. The other run ended in a fault of the checker's own clients.
+
+Sixteen smaller runs on the last builds before 0.4.0 had the page guard on, 1,310 faults and 2.2 million transactions, on PostgreSQL 15 and 18 and one overloaded machine. None lost a write, gave a wrong answer or called a sound member damaged. Seven, with 619 faults, were clean. Three failed for causes that are fixed, five for DDL that waited over 40 s, and one for a stray 55P03 ([each run](checker.md#before-release-040)).

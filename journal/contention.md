@@ -59,3 +59,19 @@ A test with 24 READ COMMITTED batches on a table without a primary key ran out o
 Their rows are not known when the snapshot is taken, so they cannot take turns first. `sluice bench transfer --span 8 --skew 0.99 --random-order` committed about 27 a second with 256 sessions. The clue was that fewer sessions did far better: 104, 159, 200 and 122 a second with 2, 4, 8 and 16.
 
 The first remedy queued only the transactions that followed a conflict's 40001, and made 123 to 259 a second. It was unfair, and [hot rows](hot-rows.md) has what replaced it, along with quicker handovers and deadlock probes.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Turns and backends
+
+A statement that changes or locks one row, named by a unique key, first takes that row's *turn* on the shard. Transactions queue for a turn oldest first, and take no backend to do so. Every other turn may go to one that holds a row which others wait for, so that one row's backlog does not spread. When the turn comes, the snapshot moves past the holder's commit if it can. See also hot rows.
+
+- **A transaction that holds other things can find the queue full**, and is retried or gets 40001. Those that hold nothing always fit.
+- **A retry takes all its rows first**, in one cluster-wide order and before its snapshot, so it seldom deadlocks and cannot conflict over them. Rows with a backlog come last in that order. A first batch on several shards retries after 30 ms of waiting, or starts in order while one in eight like it meets a busy row. A batch that commits also takes a turn for each shard key that it writes without naming a row.
+- **From its second retry on, a write that names no row reserves its tables and shard keys.** It waits up to a second for their present writers before it takes its snapshot, and new ones wait for it. Whoever is waited for by others goes on.
+- **A rerun after 40001 first queues for the rows that it lost**, if it repeats its first statement. It waits only while that queue moves, and gives up a turn that it has not used within a second. After a full queue it waits for one of eight places in it, so that the row stays busy.
+- Retries and reruns keep the transaction's age. From the second retry on, a random pause of up to 150 ms comes first.
+
+A shard's backends (`--max-backends`, 128) are shared so that waiting writers cannot lock others out. New writers may fill three quarters of them, and transactions that have begun seven eighths. The rest are for reads, and for a few transactions that come whole with their commit. Long transfers get a quarter together, and one session 8. A role that has under 4 counts as begun. A transaction's first statement on a shard waits for a locked table without a backend, and so it does for rows while backends are short. Each time that another locker overtakes it, it keeps its place and a backend twice as long, from 100 ms. A row's queue is full at 64 waiters that hold other things, or at 8 while over half the backends are in use, there or on a shard where the waiter keeps one.

@@ -62,3 +62,39 @@ An owner under `FORCE ROW LEVEL SECURITY` would not see all rows, and nothing ou
 - Actions inside stored code, and catching a violation there, once code can call back to the gateway.
 - `ATTACH PARTITION` and `ALTER COLUMN TYPE` on loaded tables. Each shard checks the key against its own rows there, and has to be kept from it.
 - One round trip for all of a statement's keys. Each takes its own today.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Foreign keys
+
+| Foreign key from | to distributed | to reference | to plain |
+| --- | --- | --- | --- |
+| distributed | on each shard if it pairs the two shard keys, and else across shards | on each shard | across shards |
+| reference | no | on each shard | pending |
+| plain | across shards | on shard 0 | on shard 0 |
+
+A key **across shards** needs no declaration. It may have any action, be deferred, be part of a circle, or refer to its own table or to a global key. So you can create tables and keys first, and place them one at a time, in any order.
+
+- A new child locks its parent on that one's shard. Deleting a parent, or changing its key, asks every shard for children, unless the key has the child's shard key. Index the referring columns, as on PostgreSQL.
+- Checks and actions run when the client's statement or a call ends, after all its triggers and functions. If what those read has changed by the commit of the last holder of a parent's or child's lock, the transaction restarts. A parent's `AFTER` trigger adds children by a call, so that actions spare them.
+- They have PostgreSQL's order: row by row, each row's keys by their age, and then what those set off. Parents on several shards count in the order of their keys' values. After 32 changes between checks and actions, the remaining rows go key by key. Keys within a shard run with the statement or action that sets them off. A check still counts the children that they have deleted ahead of it, but their own checks can come too early.
+- An action runs as the owner of the referring table, as in PostgreSQL. Unless the session's role has that owner's rights, its triggers get the owner's search path.
+- Before PostgreSQL 18, its `AFTER` triggers fire as the statement's role. If that is another, and they do more than compute and notify, it needs the right to read and change all referring rows, and that table's `BEFORE` triggers and checks may only compute: they may not use tables, your functions or the role. Otherwise the statement gets 0A000: make the triggers' functions `SECURITY DEFINER`.
+- One statement can set off the actions for about 300,000 parents. More give 54000. So can as many children that cascade within a shard and also refer across shards, or 1.5 million of their far parents.
+- At `REPEATABLE READ`, removing a parent may get 40001 because of a concurrent child of another parent. That takes a parent with the same shard key or, if the key refers to a global key, on the same shard.
+- To check a valid key's rows again, drop it and add it in one `ALTER TABLE`. To list orphans, use `SELECT c.* FROM child c WHERE c.parent IS NOT NULL AND NOT EXISTS (SELECT FROM parent p WHERE p.id = c.parent)`.
+- `ALTER COLUMN TYPE` keeps a key at either end. A statement that only changes integer types does not check the rows again, and keeps the entries of global keys on plain columns.
+- `ADD FOREIGN KEY` and `VALIDATE CONSTRAINT` lock the parents that they find. The first may rewrite both tables, as a new global key does.
+
+| Refused for a key across shards | Instead |
+| --- | --- |
+| A partitioned parent, `MATCH FULL` on several columns, `FORCE ROW LEVEL SECURITY` on either table, or `SET DEFAULT` with a default that calls a function | Pair the shard keys, or make the parent a reference table. |
+| Columns that are enums, or of types that cannot be shard keys or are of different kinds, such as `date` and `timestamptz` | Give both the same type. |
+| A declared function that may set off an action or catch a violation; an `AFTER` trigger on the parent that reads the child, or has a transition table and adds both; a child's trigger with transition tables, if an action fires it | Send the statement from the client, or use `NO ACTION`. |
+| Checking existing rows in `ATTACH PARTITION`, in a function or by `EXECUTE`; `ALTER COLUMN TYPE` in a `DO` block, or with a partitioned child | Drop the key, and add it in a statement of its own. For a partitioned table, name it and the referenced columns. |
+
+*Pending* lets you place a reference table before the one that it refers to. The statement that leads to it gives a warning, and until then writes that need the key checked are refused. You cannot add a pending key to a table that is a reference table already.
+
+For a key that each shard checks, `SET DEFAULT` is refused as an action, and so is any action that would change a shard key, but for a cascade from another.

@@ -138,3 +138,68 @@ With 192 idle members on one machine, a standby's node took 4.45 ms of CPU a sec
 Now the election's timer is a `timerfd` that is read behind the runtime's back, and links, the oracle's client, the holders and the disk check share one pulse. A paused PostgreSQL is found by `waitid`, not by polling. The same cluster then took 1.29 and 2.06 ms, with 12 and 20 switches: 0.30 of a core for all nodes, down from 1.11 (one run each, on a busy machine). The PostgreSQL servers take 0.19 either way.
 
 WAL segments are 4 MB, not 16, because every member starts with several and a promotion copies one.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Full disks
+
+All members hold the same data, so their disks fill together. Each keeps a **reserve**: a fiftieth of its size, at least 96 MiB and at most 1 GiB, and no more than a quarter.
+
+| When | These get 53100 |
+| --- | --- |
+| The primary reaches its reserve | The largest sorts |
+| The primary or both standbys do | Transactions that go on writing while the disks lose a few MiB, but for `DELETE`, `TRUNCATE`, `DROP` and `VACUUM` |
+| Half of it is gone on both standbys, or on a primary without any | Every `INSERT`, `UPDATE`, `MERGE`, `COPY FROM`, `CREATE` and `REFRESH`, also inside another statement; writes of large objects; calls of code that writes. So does any statement that takes a quarter of the room that it found, as a large `DELETE` can by its WAL, its triggers or the feed. |
+| Three quarters are gone there | Also a `DELETE` that runs stored code |
+
+Reads, commits and rollbacks go on. Writes resume by themselves once there is room. A failed statement keeps the room that it took until its tables are vacuumed.
+
+To free room, `DROP` or `TRUNCATE` a table. Or `DELETE` in small batches, and then run `VACUUM FULL` on the table if its remaining rows fit in a quarter of the free space. Deleted rows count until no snapshot can see them, so wait some seconds first. Plain `VACUUM` gives the disk only a table's empty end. If a trigger keeps the deleted rows, disable it first, or truncate the table that it writes. The feed keeps only a deleted row's replica identity.
+
+A primary with under 32 MiB free hands over, unless the standbys have spent half of their reserves too. If large sorts hold its room, it first takes up to 10 s to stop them.
+
+Every 5 s each member fits its limits on WAL and temporary files to its free space.
+
+### PostgreSQL
+
+Sluice runs PostgreSQL 15 to 18. Without `--pg-bin` or `$SLUICE_PG_BIN` it takes the programs from the `PATH`, else the newest in `/usr/lib/postgresql` or `/usr/pgsql-*`. All members need the same major version, with the libraries of `dblink` and `pageinspect`: Debian's package has them, and others may keep them in a `contrib` package. Under root, PostgreSQL runs as the user `postgres`, else `nobody`, who must be able to run those programs but needs no access to the node's parent directories.
+
+Sluice relies on the format of PostgreSQL's snapshot files, which differs even between minor releases. So before a member uses new programs, it learns the format from a scratch server and proves there that running subtransactions stay hidden. That takes about a second and 30 MB of disk. A member whose programs fail is unhealthy, says why, and stands in no election.
+
+Sluice writes PostgreSQL's configuration at every start, from the shard node's flags. It turns `jit` and `update_process_title` off, and sets `random_page_cost` to 1.1, `work_mem` to 16MB, `checkpoint_timeout` to 15 minutes and the time zone to UTC. It keeps dynamic shared memory out of `/dev/shm`. `--pg-setting` overrides all these. It takes only settings on which no promise rests. `ALTER SYSTEM` does not last. If your PostgreSQL was built with lz4, `--pg-setting wal_compression=lz4` halves the WAL that follows a checkpoint, for no processor time that we could measure. PostgreSQL's log goes into the node's, without statements, details or repeats, at up to 100 lines in 10 s. An entry of over 128 KiB is dropped.
+
+Each member has the kernel write what a bulk load appends as it comes, so that gigabytes do not reach the disk at once later.
+
+The shared buffers lie on huge pages if you reserve enough with `vm.nr_hugepages`.
+
+Databases are UTF-8. Text sorts by its bytes (`LC_COLLATE` is `C`), so the order is the same on every machine; `upper` and `lower` know Unicode (`LC_CTYPE` is `C.UTF-8`). Data checksums are on, except in clusters made by 0.1.0.
+
+A column may ask for an ICU or libc collation, whose order depends on the library's version, and so do `upper`, `lower`, patterns, text search and `citext`. A standby whose libraries are not the data's says so in `sluice status`, and is given no primary by itself. If it takes over, it rebuilds the indexes concerned before it serves. An index that cannot be rebuilt stays invalid, and so does every one that calls a function of yours, since that may depend on the session's time zone, search path or other settings. It refuses to serve if rows would belong to another partition. After a change in the C library, that is every index with an extension's operator class, or an expression that does more than compare.
+
+The local socket is in a directory that only the node and PostgreSQL's user can enter. The TCP port takes only the other members, by SCRAM with a password derived from the cluster's secret. Off loopback it needs TLS 1.3, with the login bound to the channel.
+
+Idle, each member takes 50 MB of disk and about 1% of a core: a primary's node 8.7 ms a second, a standby's 7.4 ms, and PostgreSQL 1.6 ms. (`sluice up --shards 2` on 32 AMD EPYC cores that other work kept at a load of 95; scheduler statistics over 20 s, twice.)
+
+### Limits
+
+- A primary with a hung disk or blocked replication is replaced only while both standbys have caught up, since one alone may lack acknowledged commits and could not replicate its own. Reads that are only slow, or hang only for some files, are not noticed.
+- With one member down, a shard does not survive the reboot of another's machine. Two members cannot tell a sound disk from one that was put back then.
+- With one member down, a primary that has crashed must read its changed files before the shard commits again.
+- Many short transactions, or a query that only sets hint bits, can outrun a standby unpaced. Its lag then shows in `status`.
+- A gateway that reaches any shard is ready, even if it is cut off from all members of another.
+- Only gateways take a detour to a primary. If two primaries cannot reach each other, a prepared transaction that has also lost its gateway waits until they can.
+- Without the page guard, reads lack the rows of a zeroed or outdated page until the scrub reaches it, which takes hours on large data, and those of a cut file for about a second. What a statement stores from them is replicated. An index other than a B-tree that grows in that second is spoilt on every member, and needs `REINDEX`.
+- As on a single PostgreSQL, `EXCEPTION WHEN OTHERS` can catch the error for a missing file in a shard of one, without the page guard, and for the files of temporary tables and sorts. So it can if a primary's node dies in the moment of the removal, the other two do not elect without it, and the file has been put back or was made after the last checkpoint.
+- After an upgrade from 0.3.0 or before, a restore of an earlier release's backup, or a gap in the WAL of a shard of one, a page may have no bound until it is written or the scrub has read it. Damage from before then is noticed only if the page is zeros, and another member answers that it has it written. A flipped bit in a multixact that the scrub has not read since its checkpoint is not noticed either.
+- A table's new page may be cut off unnoticed in the moment before its record is flushed. An index that is being built may get an outdated page unnoticed, and an SP-GiST index a zeroed one. If a primary draws from over 1,024 sequences, the further ones may go back by up to 32 values until the scrub has read them.
+- A cluster that 0.1.0 made has no checksums. Its zeroed and outdated pages are noticed, but not changed bytes. To get them, move its data into a new cluster.
+- No copy can be taken of a primary whose files fail the scrub. If it is the only member with data, drop what is damaged.
+- An old disk shows no sign of its age after a reboot. Beside a second bad disk it can cost commits with no warning.
+- A former primary takes a new copy in place of a rewind if it finished a checkpoint that no standby received, and the one before lies further back than a quarter of `--max-wal-mb`.
+- Placement counts primaries, and not their load or a machine's size.
+- A shard of one cannot tell that its disk was put back to an earlier time within the same term.
+- Raising `--max-backends` restarts the standbys' PostgreSQL when a primary with the higher value takes over. Lowering it limits the backends, but not `max_connections`.
+- As on a single PostgreSQL, a crash leaves behind the files of relations that open transactions had made.
+- Tablespaces are not replicated.

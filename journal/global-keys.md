@@ -154,3 +154,39 @@ The lookup now meets its aim. The insert cannot in this design: two plain rows o
 1. **Lookups** by lists, by expressions such as `lower(email)`, and in the steps of a join. Each partition's entries for a digest lie on one shard, so partitioned tables need only one more function.
 2. **`ON CONFLICT`** on partitioned tables needs the row's partition before it is sent. In stored code it needs calls from a shard back to the gateway.
 3. **Users' functions in an index.** Put their bodies into the key's id, so that replacing one rebuilds it.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Global keys
+
+A primary key, unique index or exclusion constraint that leaves the shard key out is a **global key**. It holds across the cluster, and needs no declaration.
+
+```sql
+CREATE TABLE orders (id bigserial PRIMARY KEY, buyer bigint, token uuid UNIQUE);
+SELECT create_distributed_table('orders', 'buyer');
+```
+
+It may be partial or deferrable, have expressions or be on a partitioned table. Its values may have any type that a shard key may, or be a float, a time, an interval, `jsonb`, `money`, a bit string, a network address, a built-in range, or an array of integers, text, `uuid` or `boolean`. An exclusion constraint may compare those with `=`, and built-in ranges with `&&`. Choosing shard keys has the costs.
+
+- Each value has a hidden entry, usually on another shard than its row. So a statement that may change one, or a row's shard key, takes a further round trip, and another for each key, and commits on several shards. In a pipeline it runs by itself.
+- A duplicate on another shard is found when the statement ends. By then its triggers and functions have run, and any other error of its rows comes first. If what they read has changed by the commit of the value's last holder, the transaction restarts. The error names no line of a `COPY`.
+- As in PostgreSQL, rows cannot swap values unless the key is `DEFERRABLE`, and on one shard a row can take another's value only after that one has changed. Values can pass between shards in the order of each shard's rows or, unless the table is published, from higher to lower. One statement can replace about 4 million values, or pass 800,000 on. More give 54000.
+- `REINDEX` makes the entries anew from the rows, and gives 23505 if those have a duplicate. Meanwhile readers and writers of the table wait. `REINDEX CONCURRENTLY` leaves the entries alone. Late in a transaction `REINDEX` may do so too, and then warns.
+- The statement's rows wait for that check in the gateway's buffers, and count toward their limits.
+- A new key reads the whole table while writers wait, and so does an `ALTER TABLE` that rewrites it or changes the type of a key's column. In a `REPEATABLE READ` transaction that has a snapshot already, a new key also rewrites the table twice. So begin with the DDL if the table is large, or is the type of another's column.
+- `CREATE UNIQUE INDEX CONCURRENTLY` lets writers go on, except that at its start and its end it waits for the open ones, and holds up new ones meanwhile. It locks a few thousand rows at a time. A split or a rewrite of the table gives it 40001.
+- It may call your own immutable functions, whose bodies must give the schema of any other object of yours. Replacing one makes the entries anew, as for a new key.
+- As with a foreign key, `DISABLE TRIGGER ALL` fails. Use `DISABLE TRIGGER USER`.
+
+**Lookups.** From three shards on, a query, `UPDATE` or `DELETE` that gives one value for each column of the key asks two: the entry's and the row's. That covers joins on the shard key, and a partial index whose tests of bare columns, such as `deleted_at IS NULL`, the statement repeats. Every shard is asked for a list of values, a cursor, an expression, a deferrable key, a partitioned table or one with policies. At `READ COMMITTED`, a lookup that races with a move of its row is retried, or gets 40001.
+
+**`ON CONFLICT`** sends each row to the shard of the one in conflict. Its rows are gathered first, within the limit for that. If another transaction deletes that row at the same moment, the statement is retried, or gets 40001. On the two halves of a split it waits for the deletion. `BEFORE INSERT` triggers that fire on that other shard use distributed tables by calls. If one cannot call, an upsert that meets another shard's row is refused.
+
+| Refused for a global key | Instead |
+| --- | --- |
+| `ON CONFLICT` in a declared function, through a view or on a table that has subpartitions or is partitioned by an expression; on a deferrable key or an exclusion constraint; if a trigger or an expression sets one of the key's columns | Name a key that has the shard key, or handle 23505. |
+| A declared function that may store a value in it, and catches `unique_violation`, `exclusion_violation` or `OTHERS` | Do not declare it. |
+| `IS DISTINCT FROM`, `NULLIF` or `CASE x WHEN`, in an index that compares `citext` | Write the comparison with `=`. |
+| A nondeterministic collation, a function that takes a `timestamptz` or uses more than its arguments, another operator, or `DEFERRABLE` with an expression or a predicate | Add the shard key. |

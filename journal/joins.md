@@ -60,3 +60,36 @@ The 22 queries of TPC-H, adapted, on generated data of the sizes of scale 1, all
 - Nothing is aggregated before a join, except a correlated subquery.
 - A query has one partition, so a third table on another key goes to every shard. The export sends 500,000 accounts to each.
 - A plain `INSERT ... SELECT` still reads its last step's shards one after another.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Few rows
+
+A statement is first planned for few rows, and that plan is cached.
+
+| The statement has | What is gathered |
+| --- | --- |
+| a condition on one table | That table's matching rows, and of the others only their partners. This passes through views, subqueries, chains of `=`, `OR`, `UPDATE ... FROM` and `DELETE ... USING`, but not through a `security_barrier` view. |
+| `LIMIT`, with no `ORDER BY` or one on columns of one table | That table's first rows, and their partners. If the result comes up short, it is tried twice more, with eight times as many. |
+| a join with `generate_series` by `=`, `<` or `>` | The rows within the series. |
+
+Partners are looked up on every shard, so index the columns that you join on.
+
+### Many rows
+
+When a step gives more than `sluice.gather_memory` (1 MB), a statement that has changed nothing is planned again. That plan goes by a shard's estimates for the present parameters. The statement's next run starts there.
+
+| The statement has | What happens |
+| --- | --- |
+| a join on one table's shard key | That table stays. Each row of the other goes to the shard of its key. |
+| a join on other columns | The smaller table goes to every shard, or both are repartitioned by the join's column, whichever moves less. |
+| a selective condition on one table | Only its partners are gathered, if finding them costs less than it saves. |
+| many groups, `count(DISTINCT ...)`, percentiles or `PARTITION BY` | The rows are repartitioned by group, and every shard finishes its own. |
+| `EXISTS` or `NOT EXISTS` | Only the columns that it compares move, and only distinct values if many repeat. |
+| a correlated `count`, `sum`, `avg`, `min` or `max` | The outer rows go to its table, or it is grouped and joined. |
+
+Rows are repartitioned by columns whose type could be a shard key. A join on an expression or another type sends one side to every shard. One backend does any other large sort, `DISTINCT` or set operation. Other correlated subqueries read all their gathered rows for each outer row, so write a slow one as a join. Under a `DateStyle` other than ISO, joins are not repartitioned.
+
+`EXPLAIN` shows each step, and chooses between the two plans by estimates. `EXPLAIN ANALYZE` chooses as the statement does, and runs each earlier step twice: once for its plan and once for its rows. Only it shows groups being repartitioned.

@@ -133,3 +133,20 @@ A gateway now times a result's credits until the first rows that needed them. It
 | Windows by delay | 0.11 s at the median and 0.64 s at worst. The exports filled the link, and all ended well. |
 
 One export of 280 MB on loopback took 3.4 s before and 3.0 s after.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Lag and bulk writes
+
+`sluice status --json` gives each standby's `lag_bytes`, the WAL that it has not replayed, and `lag_seconds`, the age of the oldest of that. A standby that is over 5 s behind is not `caught_up`, and is unhealthy. It can still take part in an election, and the shard then waits for its replay.
+
+All commits share one log, so a bulk write could put seconds of WAL in front of everybody else's. The primary therefore stops its backend for 10 to 250 ms at a time, while
+
+- more WAL waits for a standby's disk than 2 MB and what it takes in 40 ms and two round trips, or
+- a standby's replay is over 32 MB behind, and bulk writers have used up a credit of 32 MB more. Half of that standby's progress refills it, so they get half of its speed even while short transactions keep it behind. One that has made no progress for a second, or that short transactions alone outrun for three, is not waited for.
+
+So a load runs at the speed of the slowest standby. That covers vacuums, and transactions that have written and used 5 ms of a processor. `sluice_member_paced_seconds_total` counts the holds. Beside an `UPDATE` of 300 MB behind 500 Mbit/s, another writer waited 0.06 s at the median and 0.14 s at most ([method](lag.md#a-share-for-bulk-writers-and-a-shorter-queue)).
+
+A large result gives way too. Its gateway lets the shard send less ahead whenever its rows have queued for over 40 ms, so they keep neither the WAL nor other answers waiting for long.

@@ -144,3 +144,59 @@ Medians on the idle clusters, from one client, in ms:
 | Lookup of a committed transaction | 5.3 | 4.9 | 13 |
 | Lookup of an aborted one | 14 | 27 | 47 |
 | `sluice status`, once | 69 | 171 | 367 |
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### 280 shards
+
+These runs are older, on 7085f9a6 with the changes of 4165f582 and 86274dd8. Each shard got 80 statements/s and 200 sessions, at `--scale 0.02`, additive, with no exports. About 47 members shared each machine of 8 cores, and eight gateways each of 3. The meta nodes had 4 cores each. It has not run on 1,000 machines.
+
+| | 64 shards, 23 gateways | 280 shards, 100 gateways | The same, with two kills |
+| --- | --- | --- | --- |
+| Members' machines, and how many lost a quarter of their time | 4, 0 | 17, 5 | 18, 3 |
+| Offered, and for how long | 5,120/s, 40 s | 22,400/s, 40 s | 22,400/s, 60 s |
+| Goodput | 5,102 | 22,367 | 22,344 |
+| Per core that Sluice and PostgreSQL kept busy | 495 | 483 | 436 |
+| Single-shard p50 and p99, ms | 8, 76 | 13, 182 | 10, 213 |
+| Multi-shard | 33, 205 | 61, 442 | 45, 836 |
+| Beats a second | 6,400 | 24,700 | 24,900 |
+
+Nothing was refused or abandoned. The cost of a statement holds, but **the p99 is over twice as high** at 280 shards. The waits that grew most are those for links and standbys, which fits the slower machines. The runs do not separate that from size.
+
+The last column ran first. One machine had lost two thirds of its time, and about 70 primaries changed. It was then taken away, so in the middle column 46 shards had two members. At so low a rate few wake-ups are shared, so do not size a cluster from these figures.
+
+In a simulation of the real protocols, a transaction takes [as many messages and steps](growth.md#counts) at 280 shards as at 8.
+
+### What would limit 1,000,000 statements a second
+
+This is reasoned from the runs above.
+
+| Limit | Why |
+| --- | --- |
+| Slow machines | Among 1,000 some always are. A multi-shard transaction waits for its slowest shard, and holds backends and readers up on the others. |
+| The hottest event's shard | It would get about 8,900 statements/s, and the load moves to another shard every second or so. Each primary needs room for that. |
+| Packets | Each of 28,000 links would carry about 50 requests a second, so every message is a packet and a wake-up. |
+| The oracle | It spaces 100 gateways' beats 2 ms apart, which adds about 1 ms to a statement. Its failover stops all commits for a moment. |
+| An archive | Each point holds back all commits until the slowest shard has answered. These runs had none. |
+| Long snapshots | An open `REPEATABLE READ` transaction, such as a cursor's, keeps old row versions on every shard. |
+
+### Zones
+
+64 shards of 3 on 15 such machines of 8 cores, in three zones, with 40 million rows and 20,000 sessions, at 25,000 statements/s. That is half of what a closed loop from one client machine reached there. Each zone's clients stay with its gateways, and "others" are those of the other two zones, whose p99 is usually about 120 ms. One run, on c164f05 with the change of 39b46f1, which is older than the figures above. Nothing was refused.
+
+| Fault | Its shards serve again after | Others' p99 |
+| --- | --- | --- |
+| A zone is cut off for 15 s | 2.5 s | Usual after 4 s. Up to 0.8 s for 5 s after the heal. |
+| A zone can receive but not send | 2.4 s | Usual after 6 s. Up to 0.9 s for 10 s after the heal. |
+| A zone loses power | 2.2 s | Usual after 6 s. |
+| A zone gets 20 ms of delay | All but one of its primaries, and the oracle, have left within 8 s. | Within twice the usual after 11 s, but not for good: see below. |
+
+The primaries had moved back within 48 s of each return. Each such round of moves takes p99 to 1 or 2 s for three seconds. The clients of a zone that was cut off or without power abandoned the transactions that had waited for 15 s.
+
+In the slow zone's run, eight primaries were then moved into that zone and left it again, and p99 was 0.2 to 2.8 s from 14 s on. The rule that allowed this has been changed, but not measured at this size.
+
+When all 12 gateways were killed, 20,000 sessions had logged in again and got their outcomes 2.9 s after the last gateway's return.
+
+An earlier run at 36,000 statements/s had one machine that lost half of its processor time to other tenants. There up to 11% of the others' transactions were refused after a heal, and the shards with a member on that machine took up to 5.5 s to serve. In that run a machine's disk was capped at 200 operations a second: its primaries had left after 10 s, and p99 was back within twice the usual, then 0.4 s, after 14 s.

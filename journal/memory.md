@@ -84,3 +84,54 @@ These lie outside the budget. The figures are a gateway's peak resident size in 
 | Four sessions with a parameter of 100 MB each | 2,163 | 1,680 | The portal keeps the reader's buffer, which grows in fewer steps. |
 
 A parameter was then still held twice, until [links learned to lend](bugs/gathered-rows-copied-for-each-shard.md). It counts against the limit for long messages until it has run, so the sum has a bound. A row still passes whole. Streaming one in pieces would need every reader of rows (merging, gathering, converting) to work on pieces, and was not built.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Memory
+
+Unsent results and the input kept for retries share `--buffer-size` (64 MiB) on each gateway. Beyond that they go to disk, up to `--spill-size` (32 GiB) or as far as the disk has room. New transactions wait while three quarters of that is in use. A gateway takes 32 MiB of the disk ahead of need, so that work under way survives if others fill it.
+
+A large result streams at the pace of its reader. When a reader blocks, the gateway fetches up to 4 MiB ahead, and after two seconds the whole result, so that the backends are freed. Once the transaction is five seconds old it fetches up to 1 GiB ahead, so that the shards can let go of its snapshot. It does the same for the cursors of a session that has been idle for 100 ms, up to 1 GiB each. All this stops while half of the spill's room is in use, so slow readers hold back no new transaction. Until its rows have been fetched, a cursor or a portal with a row limit counts as a long transfer.
+
+A `REPEATABLE READ` transaction block keeps its snapshot to the end, since a later statement may need it. Hot rows slow down meanwhile, as on one PostgreSQL. So open a long cursor with `BEGIN ISOLATION LEVEL READ COMMITTED`. All its rows still come from one snapshot.
+
+Rows gathered for a statement's later steps stay in memory, outside `--buffer-size`, until they spill: at most 64 MiB for one statement and 256 MiB for a gateway.
+
+A row or message over 1 MiB passes whole, also outside `--buffer-size`. A row takes its own size until it is in the buffer, and a sorted result holds one from each shard. A message takes twice its size while it runs, within the limit for all of them.
+
+A statement gets 54000 if it has more than `--max-statement-tokens`, a million words, constants and signs. Long ones take turns to be planned, and get 53200 after a minute of waiting.
+
+A busy gateway lets garbage gather up to 352 MiB plus `--buffer-size`, so that collections are rare. Each transaction past 5,000 that waits to start adds 40 KiB. `GOGC=100` trades a longer tail for less memory. That size is an aim and no cap: it gives way when sessions and gathered rows need more. After three quiet seconds it gives its garbage back to the system. Setting `GOMEMLIMIT` replaces both.
+
+### Long statements
+
+A statement takes up to 600 bytes for each of its tokens while it is planned, and gets 54000 if it has more than `--max-statement-tokens` (a million, so 600 MB). A token is a word, a constant or a sign. In the body of a function or block each counts three times. A constant in a long list or `VALUES` counts a quarter, and a row half. A list counts for at most 16,384.
+
+Texts of over 16 KiB take turns to be planned: 1 MiB of them at once, or a longer one alone. One that waits long for a shard gives up its turn meanwhile. Long DDL, lists and `VALUES` keep their memory while they run, so together they may have twice the limit, and further ones wait. A statement that has waited a minute for either gets 53200. A session whose transaction is under way, or that holds an advisory lock, does not wait behind those, since they may be waiting for it. Such sessions share a reserve of one more limit, and get 53200 if none of it comes free for five seconds.
+
+### What grows, and how far
+
+| What | Bound |
+| --- | --- |
+| a gateway's memory | `buffer-size`, 32 MiB of cached plans, and what its sessions hold, up to 256 MiB of gathered rows, large rows and messages while they pass, 2.4 GB for the longest statements, and 32 MiB for each listener that does not read. Go's collector may double that, less near the gateway's aim |
+| a gateway's disk | `spill-size` |
+| a gateway's goroutines and files | one or two for each session, and a few for each shard |
+| a primary's goroutines | one for each request under way, three for each link, and up to 256 kept for reuse |
+| a shard node's memory for its data | 50 MB, 2.5 MB for each GB, 2 kB for each table or index, and 50 MB for each 200 million unfrozen transactions, garbage included. That is about 1.4 GB for 500 GB in 5,000 tables. |
+| a primary's memory | Twice what it has in use, and 32 MiB more for garbage |
+| PostgreSQL's backends | `max-backends` + 64. Under load a fifth are kept in reserve. Most of those idle for 15 minutes are closed. A standby keeps up to 36 spares. |
+| a primary's files, and its snapshots in `/dev/shm` | three files and one snapshot for each backend, and a file for each link |
+| commits remembered for snapshots | those since the oldest open snapshot, and at most 1,048,576. An older snapshot keeps only its own view. |
+| prepared transactions | 1,024 on a shard |
+| a statement's temporary files | A quarter of the primary's free space for each PostgreSQL process, and at least 16 MiB. More gives 53400. `--pg-setting temp_file_limit=...` sets another limit. |
+| a shard's data | Its disks, less a reserve. More gives 53100. |
+| WAL | About `max-wal-mb`, or a third of the disk's room if that is less, + 64 MiB, and up to about twice `max-wal-mb` while a member is absent. A standby or an archive that lags can keep more, until half of the disk's free space has gone. As in any PostgreSQL, a burst of writes can pass that until the next checkpoint ends. |
+| outcomes | One for each writing transaction of the last 1.15 × `retention`: about 130 bytes and up to 128 more for a result. Within 70 minutes they are packed to about 16 bytes each, and 100 for each session and hour. No shard purges while another is down. |
+| a meta node's disk | about 200 MiB, mostly etcd's preallocated log |
+| logs | 64 MiB a node with `log-file`, as in a local cluster; journald's own limit under systemd. PostgreSQL keeps no log: its node passes on about ten lines a second at most. |
+
+The bounds follow from the code. To check them, `sluice bench pellbrook --scale 0.012 --sessions 200 --rate 2000 --exports 1 --duration 30m` ran once on 2 shards of 3, with `--retention 2m --max-wal-mb 96`, at commit 10e7d72, before release 0.1.0. Every node was sampled twice a minute, and nothing rose steadily but the logs and, by 88 KiB, a meta node's directory. A gateway stayed within 91 MiB and 145 goroutines, a primary within 70 MiB, 152 goroutines and 200 files, WAL within 136 MiB, and the outcomes under 22,000 rows a shard. In a separate, idle run of 35 minutes, etcd's database grew by 9 KiB a minute until its compactions began, and then stayed at 208 KiB.
+
+Plan for the outcomes: at 1,000 writing transactions a second, the default retention takes about 2 GB, spread over the shards and held by each member.

@@ -19,3 +19,16 @@ Milliseconds for the best of three, at `READ COMMITTED` on four shards of one, w
 | One held | 23; 25 | 56; 26 | 1,204; 39 |
 
 **Costs.** For a moment the query holds later rows, so another's `NOWAIT` or `SKIP LOCKED` can meet a lock that one PostgreSQL would have taken later. Each try is a subtransaction. Queries with stored code or sequences, and those that stored code runs, still go row by row.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Concurrent writes
+
+- `FOR UPDATE` with `LIMIT` locks only the rows that it returns, or passes over for `OFFSET`. Across shards it first lists candidates and then locks them in order, at one round trip for each row that `SKIP LOCKED` skips. If one of them changes meanwhile at `READ COMMITTED`, a sorted query starts over on the new state, and keeps the locks that it has.
+- `ORDER BY ... FOR UPDATE` never waits for a row while it holds a later one. It tries many rows at once, and goes in order, at one round trip for each change of shard, near a row that is held or if it involves stored code. Without a `LIMIT` the query is then run for its result, which streams. If the query calls a function that writes or sleeps, all shards may lock at once, so transactions that lock in one order can still deadlock, and get 40001.
+- A locking join across shards runs without its locks first, and then takes them table by table, or with `ORDER BY` row by row. If a row has changed meanwhile at `READ COMMITTED`, it starts over on the new state, and keeps the locks that it has. Its rows count as gathered.
+- A cursor, or a portal that is read in portions, locks each row, and calls a writing function for it, when it is fetched.
+- When a transaction that moved rows commits, a `READ COMMITTED` statement that is changing or locking rows of that table on their old shard gets 40001, as on a partitioned table. In autocommit it is retried silently.
+- At `READ COMMITTED`, all steps of a statement see one snapshot. On a shard where it writes, or reads what its transaction has written, other commits on the tables and keys that a step reads wait until that step has begun, which takes at least a round trip. After a second they go ahead, and it may get 40001. So it does if an earlier step waits for a transaction that is committing. Run such a statement at `REPEATABLE READ`, which holds nothing back.

@@ -180,3 +180,70 @@ Waiters for a range of rows are not solved at every size. With 300 nobody gets a
 ## Rows that left during a failover
 
 The [earlier fix](sessions.md#rows-that-left-during-a-failover) holds. In 100 s of `sluice verify` with primaries killed, paused and cut off, none of 14,626 transactions sent in one trip got "link broken". One got 40001 for a changed schema after its first rows had left, and the rest of the 40001s were asked for by lookups.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Overload
+
+Each gateway has one window for each shard and one for each machine, which limit the attempts in flight that start there. A window holds at least 100 ms of the recent rate, so that a short pause passes. It narrows after 75 ms of congestion. A shard is congested when work queues over 10 ms for its backends or on the way there. A machine is when its processors or the gateway's are saturated and round trips take 10 ms longer than they need to. Even then it never falls below what the recent rate needs at 20 ms a transaction. Slow statements and waits for locks or disks do not narrow it. Its least size is 8 for each of up to 16 shards, and less with over 16 gateways, so `sluice forget` those that have gone for good. An attempt stops counting once it has lasted four times as long as is usual, or a second.
+
+Attempts past the limit wait at the gateway, holding nothing. A congested shard does not hold up those that start elsewhere. Retries go first, and are not refused. Changes of the schema do not wait here. Autocommit reads and read-only transactions pass a full window, by up to another 100 ms of the rate, unless reads queue too.
+
+#### Who is refused
+
+In a *closed loop*, such as pgbench or a pool of busy workers, each session comes straight back after an answer. Waiting slows it, so it waits its turn, whatever its size. It is refused only if over 400 wait and its turn takes 100 times `--admission-delay` (10 s), or a shard is bad, as below. An *open loop* keeps arriving, so only refusals shed it.
+
+Once all of an open loop's sessions have work in arrears, it sends just what a closed loop would. So the gateway goes by how the crowd began. It takes the loop as open if:
+
+- most of those that wait had paused twice for 50 ms, while few were waiting;
+- the crowd grew for 0.2 s, by under 36,000 sessions a second, while those that were served stayed away for 50 ms; or
+- new sessions formed it while the gateway was paused.
+
+Sessions count as a closed loop again if ten seconds of refusals give them no rest.
+
+**A load that has all its sessions busy within 0.2 s of their first transactions passes for a closed loop**, and its backlog grows in the application. So does a pool that connects more sessions only as they are needed. Limit the application's own queue.
+
+Any loop counts as open at a shard that holds up sessions which also use others. For a second that shard must have been a straggler, or saturated in a cluster of several machines, while half of the shards had no queue and it served at most a quarter more than they did.
+
+#### When
+
+An open loop is refused once over 400 of its sessions wait at one gateway for congested shards, serving them would take over `--admission-delay` (100 ms), and that crowd has failed to shrink for this long:
+
+| the shards serve | as with | patience |
+| --- | --- | --- |
+| what they did before, and have no stall to make up for | a rise in load | 1 s, or down to 0.35 s for a long queue |
+| less than before | a checkpoint, a new primary, a slow machine | 5 s |
+| more than before, and have yet to make up for a stall | the backlog after a failover | 60 s |
+
+The second row also holds for five seconds after a start or a failover. The first holds for five seconds after any refusals.
+
+A transaction then gets 53300 as it arrives, unless its shard's queue would be served in a quarter of `--admission-delay`. At most twelve are refused for each that is served, six if the gateway is short of processors, or 2,000 a second, so that clients which retry at once cannot take all the processors. The rest wait. Refusals end once no more than 400 sessions have had one in two seconds.
+
+The oldest go first. While over 100 of an open loop wait, the newest do, so that those admitted have hardly waited, and nobody is passed over for more than a second.
+
+Raise `--admission-delay` for pools that would rather wait. A shard that has no backend for a new transaction within seconds refuses it too, in either kind of loop. Only a transaction's first statement can be refused.
+
+#### Large results
+
+A statement whose last result passed 256 KiB waits in a queue of its own, for up to 600 times `--admission-delay`. If that result passed 4 MiB, it also uses separate links, and such statements together get at most a quarter of a shard's backends.
+
+While short transactions find the processors busy, each result is slowed after its first MiB, down to `--slowest-export` (16 MiB a second). Exports at that speed cost about a quarter of a core each, so lower it on a small cluster. A transaction that has written is not slowed.
+
+#### Figures
+
+These are runs of 0.2.0, which was faster, for 5 to 15 s on virtual machines of 8 cores, with PostgreSQL 15 and the data in memory. Two gateways and the shards shared 6 cores, and the client had 2. A machine's speed drifted by up to half, so each ratio is to runs just before or after. Each figure is one run, and every answer was checked. The delay is that of `test/distance/rig`.
+
+| `sluice bench` | on | result |
+| --- | --- | --- |
+| `crowd`: 3,000 slow transactions on four rows, at each level | 4 shards of 3 | The rows commit 293 and 310 times a second, which is 79 and 91% of what their holding time allows. Nothing is refused. Others' p99 goes from 4 to 7 ms for reads, and from 7 to 12 for writes. All wait about 10 s, also one with `--straggler 150ms`. |
+| `crowd --read-first` | 4 of 3 | 52% of what the holding time allows. |
+| `hotrow --sessions 1000` | 4 of 3 | 107% of the rate of 4 sessions, with no error. |
+| `overload --span 2 --sessions 8000`, from 10% to 300% at once, with a primary killed | 4 of 3 | Outside the failover, admitted transactions have a p99 of 164 and 209 ms, and refusals of 565 ms. |
+| `overload --sessions 8000` at 3 times a closed loop's rate, with `--contested 10000` and `1400` | 8 of 1 | 93 and 66% of that rate, with a p99 under 170 ms. |
+| The same at 10 times | 8 of 1 | 58 and 65%, with a p99 under 180 ms. Refusals take the rest of the cores. |
+| `pellbrook --exports 0`, closed loop of 2,500 sessions | 8 of 3, behind 3 ms | 94, 109 and 104% of the goodput of 400, and 88% behind 1 ms. Nothing is refused. Single-shard transactions take 0.7 to 0.9 s at the median, and 1.1 to 1.3 s at p99. |
+| `pellbrook --exports 0`, open loop | the same | Nothing is refused while a fifth of the cores is idle. |
+| `pellbrook --export-rate 0` and a stalled reader, with the cores 55% busy before them | 8 of 1 | The exports take 1.8 cores, and p99 rises 3.5 to 5.6 times. With `--slowest-export 2MiB` it rises 1.1 to 2.3 times. |
+| `stall --stalled 5000`, one gateway | 4 of 1 | At most 432 MiB. |

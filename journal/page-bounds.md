@@ -95,3 +95,47 @@ One more is left by choice. If the node cannot log in within 2 s to ask for the 
 ## Tests
 
 In `shard/postgres`, `reads_test.go` loses one write of each kind, and `alarms_test.go` has losses of power, rewinds and torn journals. There each half page since the checkpoint is kept or lost at random, on both members, under the newest journal. `TestNothingThatPostgresWritesContradictsTheWAL` now has PostgreSQL read every page as well. `-seeds N` varies those two. `shard/damage` plants seven bugs.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Bounds and the scrub
+
+A page of zeros, or an older copy of a page, passes its checksums too. So each member reads its own WAL, and keeps a **bound** for every page: the least that it must hold. That covers tables, sequences, every kind of index, visibility maps, the commit log, multixacts and subtransactions, the length of each relation, and the pages that its last truncation has removed. Most draws from a sequence leave no record, so a primary also reads each sequence's page as it is written. A page below its bound is damage of the same kind. The page guard compares the pages that PostgreSQL reads, and a **scrub** reads the rest again and again, and verifies their checksums.
+
+The bounds take 1.2 MB of memory for each GB of data, and 25 MB for 200 million unfrozen transactions. Allow twice that for the node's garbage collector, and for `sluice_bounds`, in which they are saved. If that file is lost, unreadable or outdated, the member is damaged. In a shard of one the scrub learns them again. A copy, a rewind or a base backup takes them over from its source. The replication slot `tracker` keeps WAL that the node has yet to read. If some has gone all the same, a standby takes its primary's bounds, and a primary hands over to do so.
+
+A primary also compares each of its records with the bounds before it sends it. Even without the guard, a write reaches no standby if it takes a page with rows for empty, cuts it off in a vacuum, logs an outdated and uncompressed image of it, or takes a B-tree's page for unused.
+
+A page without a bound may rightly be zeros, with two exceptions:
+
+- GIN and GiST indexes are logged only at the end of their build, which fills each page that it adds. So the guard takes a page of zeros there for damage. No file may shrink during a build, either.
+- A member that has had to begin its bounds on old data asks the others about each such page that the guard or the scrub meets. It is damaged if all that answer have that page from before its own checkpoint. `sluice_unsure` marks it until the scrub has had answers for all files.
+
+A loss of power can tear a page of a visibility map or a free space map. That is no damage: a node that starts clears the page, and vacuum fills it again. It also lets replay pass a torn page of a hash index, if that page's image follows in the WAL. A new primary clears the torn pages of files that belong to no relation, such as an interrupted index build's.
+
+| The scrub | |
+| --- | --- |
+| Takes | 1% of one processor's time, disk waits included |
+| Reads a file that has changed | within about a second, if it keeps up |
+| Reads every other file | every 20 s, if it keeps up |
+| When a node starts | first reads for up to a second, beginning with the files that have changed last |
+| After a member, a split or a base backup has copied it | reads everything at full speed. The copy counts only if that finds no damage. |
+| After a rewind has copied pages | does the same for those pages. |
+
+### Busy members
+
+A guarded member is **busy** while its WAL has grown by 32 KiB a second or more for 2 s. It then looks at its files' sizes every 5 s, and its scrub takes 0.2% of the time, a millisecond at once. At 1 GB/s from the disk, a round over 100 GB then takes 14 hours in place of 3. The first round after a start is not slowed.
+
+### Damaged WAL
+
+| The primary finds a bad record, or a lost or replaced segment | What happens |
+| --- | --- |
+| In WAL that its own recovery would need | Its term ends at once. It stands in no election until it has taken a new copy, so both other members must be up. |
+| In older WAL | That WAL counts as removed: a standby that needs it takes a new copy, and the archive a new base backup. |
+| In a shard of one, while archiving | It writes a checkpoint, which makes that WAL old. |
+
+WAL is verified when it is sent, so damage to a record that all have already got shows only if it is asked for again, or at a restart. A former primary whose replay ends before what it wrote is damaged too. To know that after a restart, it notes the end of its log twice a second, compares its commit log with its WAL, and reads the files that have changed since the last commit in its WAL before it leads or follows. After a reboot or a step of its clock, it reads all that have changed since its last checkpoint. If that takes over a second, the other two serve meanwhile. A standby discards what lies behind a bad record, and fetches it again.
+
+One case is checked less: a reader that starts in the middle of a record whose beginning has been removed can check only the pages' headers there. That standby's acknowledgements count once it has replayed the record.

@@ -151,3 +151,40 @@ Each scan's time is the best of six. The last row ran in turns with the second, 
 `internal/shard/guard` tests the mechanism on a stand-in for a backend, and plants eleven bugs in it. `test/damage` harms a table, each kind of index and the commit log, with and without a restart. Each of those tests fails with the guard off.
 
 `sluice verify` now fails if a sound member calls itself damaged. With 2 or 4 MB of buffers, 150 faults on PostgreSQL 15 and 225 on 18 raised no such alarm, and broke no promise. Among them were losses of power, rewinds, copies, splits, vacuums and paused or killed guards, beside an archive's base backups.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Damaged files
+
+A member is damaged when a file of its data is missing, unreadable or fails its checksum. It learns that when PostgreSQL starts, from any statement that meets the file, from its scrub, and from a checkup after each election and every 20 s, or every minute while it is busy. That statement is retried as in a failover. From then on the member is unhealthy.
+
+A damaged primary hands over if a standby is sound, and otherwise serves what it can, unless it lacks a file. A damaged standby takes its new copy once the other standby has caught up. Damage that two copies within an hour have not mended is only reported, unless the member has lost what it once held.
+
+PostgreSQL takes some damage for less data: a file that is cut short, zeroed, or made anew by replay, be it a table's, the commit log's or a multixact's, or the loss of a table's later 1 GB segments or of a prepared transaction's file. So a node looks at its files' sizes every second, saves them after each checkpoint, and compares them at each start. A file that has shrunk with no reason in the catalog or the WAL is damage. Such a member stops serving at once and stands in no election. If no member has the rows, stop the node and remove `sluice_hollow`, `sluice_extents` and `sluice_bounds` from PostgreSQL's data directory to go on without them.
+
+A page of zeros, or an older copy of a page, passes its checksums too. So each member compares its pages with what its WAL says of them: the page guard those that PostgreSQL reads, and a scrub the rest. That takes memory. The scrub takes at most 1% of a processor. That knowledge is saved in `sluice_bounds`. In a shard of three, losing that file is damage too.
+
+### The page guard
+
+A statement could use a damaged page before any search has found it. So PostgreSQL runs under a seccomp filter, on primaries and standbys alike. The filter holds up each read into shared memory, and each question for a file's length, until the node has compared that part of the file with what the WAL says of it. Reads of copies and base backups are not judged. The guard never writes.
+
+| If | Then |
+| --- | --- |
+| A page is zeroed or outdated, or a file is too short. In a shard of three, also if a page fails its checksum or cannot be read. | The read never returns, so no stored code can catch an error and go on. PostgreSQL is stopped, the member copies anew, and the statement is retried as in a failover. |
+| In a shard of three, a file of a table, an index or the commit log is removed, renamed or closed to PostgreSQL | No answer and no WAL leaves a primary from that moment, and it copies anew. A former primary looks for its files before its last WAL leaves. A primary takes one `inotify` instance. If `fs.inotify.max_user_instances` (128 by default) leaves it none, it leaves the election to the others, and `sluice status` says so. |
+| The node is paused or killed | PostgreSQL's reads wait. The others elect a primary as usual, and the member is not damaged. |
+| A check has no result for 20 s, as when the node can open no file | The node restarts PostgreSQL. That is no damage either. |
+
+`sluice status` has a line `Page guard:`, and its JSON a field `page_guard` for each member.
+
+| State | Meaning |
+| --- | --- |
+| `on` | The default. `io_method=io_uring` is then refused, since its reads cannot be checked. |
+| `off` | The node has `--no-page-guard`. |
+| `refused` | The member runs unguarded, and `page_guard_reason` says why. The guard needs Linux 5.7 on x86-64 or arm64, `kernel.yama.ptrace_scope` of 0 or 1, and a container runtime that has no seccomp listener of its own. |
+
+PostgreSQL reads a page a moment after the guard has, from the kernel's cache. No fault of the disk comes between the two, unless the kernel drops the page in that moment or `debug_io_direct` is set. But another program that overwrites the page just then is not seen until the page is next read or scrubbed.
+
+Each check delays its call by 12 to 30 µs on the virtual machines that we measured, and by more before Linux 6.6. On PostgreSQL 15, with a table of 20 times the buffers in memory and checks of 12 µs, reads by key reached about three quarters of their unguarded rate. A scan or an index build took about twice as long, and a vacuum or `COPY` half as long again. With checks of 30 µs, a scan or a vacuum took four to six times as long. PostgreSQL 17 and later scan with far fewer calls. Give the buffers room for your working set, and prepare statements. The [journal](guard-turns.md) has the figures.

@@ -81,3 +81,30 @@ Six shards ran on three pretended machines, of which one had one core, shared wi
 ## The standby that commits wait for
 
 Nothing was built. Both standbys are fed together every 150 ms, and [the first to answer](replication.md) is the one waited for from then on. A standby that lost 80% of its processor time cost commits nothing.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Placing primaries
+
+Primaries spread themselves as evenly over machines as their members allow, and then over zones. A machine is the host in a node's `addr`, and a zone is its `zone` flag. `sluice status` names each machine and zone that holds two members of one shard. On a single machine nothing moves.
+
+The primary of shard 0 plans every 2 s, and moves a primary only if that makes the spread more even.
+
+| Rule | Reason |
+| --- | --- |
+| A move waits until no transaction is older than a second, for up to 30 s. | A switch ends exports and dumps with 40001. |
+| A member gets no primary for 10 s after it restarts or loses one, and for 30 s after it steps down. The wait doubles with each relapse within five minutes, up to 16 times. | A machine that keeps failing would draw primaries back each time. |
+| Nor while it is slower than the primary by half plus 5 ms, or needs repair. | |
+| A machine takes part in at most 12 moves at a time. | Each costs it a promotion or a recovery. |
+| A plan that cannot be made even without such a member waits 45 s for it. | Its moves would be undone when the member is back. |
+| A primary stays for a minute where `sluice switch` has put it. | That leaves time to stop the old one. |
+
+**A weak machine gets fewer primaries** once it has been over 85% busy for 16 s, with 1,000 transactions a second or more. They go to machines with room that are at least 40% stronger, by their processors' number and measured speed, less the time that a host takes away. So load alone moves none. Such a move waits 1.5 s for exports, and is not made while DDL or one writing statement has run for 10 s.
+
+The spread gives no primary to a machine that one has left for its weakness or slowness, until that has been half idle or about as strong as any for eight minutes.
+
+Commits wait for whichever standby answers first, which is tried again several times a second.
+
+A member's **pace** is a round trip to the nearest other member plus a durable write. A primary measures its own every second while it commits, and else every 5 s. It hands over when its best pace in four rounds is more than 10 ms above twice that of a standby on another machine, provided that both standbys have caught up. It then waits only 1.5 s for long transactions. Time spent waiting for a processor and the first 30 ms of the write are left out, and a primary that fills its own machine, or its links with WAL, stays, since the load would follow it. For the same reason it holds back streamed results for a last measurement, since its pings queue behind them. The oracle makes way for another meta node by the same rule, without the disk.

@@ -96,3 +96,29 @@ That guard had four holes, three of them found by repeating other projects' repo
 | Ask `pg_backend_memory_contexts` | Exact, but it walks every context. Chosen, after each eight new plans, and only if the process is larger than the limit. |
 
 PostgreSQL makes a kept plan at a statement's first or sixth run, so the node knows when there may be new ones. Stored code's plans have the same names and survive `DEALLOCATE ALL`, so what is left after that is not counted. The check runs between transactions. Within one, the 512 statements are the only bound.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Shared backends
+
+Sessions take turns on a shard's PostgreSQL backends. None sees what another has left, because a backend serves only sessions for which its past makes no difference:
+
+| A backend that has run | serves |
+| --- | --- |
+| no stored code | any session of the same login role |
+| functions or triggers | the same, until the schema changes. Its plans are dropped whenever the settings differ. |
+| DDL, or code that may change a setting or keep other state | that session alone |
+
+A function that is declared `IMMUTABLE` but reads a table or the clock makes each call drop its backend's plans. Declare it `STABLE`.
+
+A backend also keeps the names of custom settings, so it serves only sessions that have set them all.
+
+A PL/pgSQL function keeps the types that it declared at its first call. So if any function declares a variable by a name that several schemas have, as in `orders.total%TYPE` with a schema for each tenant, a backend that has run code serves only one `search_path` and role. The same holds for a path or role from which some declared type cannot be reached. A transaction that changes those after its first statement, and then runs code, may get 40001 once. To avoid both, declare a built-in type or name its schema, or give the function a `search_path` of its own.
+
+Starting a backend takes about 10 ms. A shard does so for most transactions once it needs more kinds of backend than `--max-backends`, as with hundreds of login roles. Tenants that differ by `SET ROLE` or a setting share freely. `sluice_backends_started_total` shows the rate.
+
+PostgreSQL plans a statement each time unless it is prepared under a name. Here such statements, as text or unnamed, share a plan while they stay quick. After a run that took over 2 ms of processor time, the next ones are planned for their own values. One that searches a partitioned table always is, and so locks only the partitions that it needs.
+
+A backend keeps up to 512 statements, with 1 MiB of text and about 32 MiB of plans. Past any of those it drops them all.

@@ -73,3 +73,54 @@ We started 280 shards of 3 as processes on three machines of 8 cores, far more t
 - The first try never came up. Two meta nodes, starved beside 280 runs of `initdb`, took their own etcd for deaf and ended themselves. That watch has since [gone](bugs/meta-out-of-descriptors.md).
 - The second was whole and even after six minutes. Every shard is founded by its first member, so one machine made all 280, and then 190 moves at once swamped another: 35 of its primaries stepped down. A machine now takes part in 12 at a time, which was not measured again. Founding by turns was not built.
 - Loading it failed. Each of 24 `COPY` statements starts a backend on every shard, the load average passed 200, and primaries stepped down for want of a standby's answer. So on machines as crowded as these, load alone does cause elections.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### How long it takes
+
+The longest time between two commits, as clients of a gateway see it. None of them saw an error.
+
+| What happens to the primary | Median | Worst | Median in 0.2.0 | Worst in 0.2.0 |
+| --- | --- | --- | --- | --- |
+| Its node is killed, and no connection is refused | 0.78 s | 0.89 s | 0.74 s | 0.87 s |
+| Its PostgreSQL is killed | 0.18 s | 0.22 s | 0.18 s | 0.21 s |
+| Its node is paused | 1.14 s | 1.21 s | 1.12 s | 1.18 s |
+| Its PostgreSQL is paused | 0.69 s | 0.73 s | 0.67 s | 0.69 s |
+| Its replication is blocked | 3.35 s | 5.28 s | 3.47 s | 5.46 s |
+| Its node gets SIGTERM | 0.16 s | 0.21 s | 0.14 s | 0.18 s |
+| `sluice switch` | 0.16 s | 0.17 s | 0.14 s | 0.19 s |
+
+Each build (515217b and 0.2.0) ran `go test ./test/failover -run none -bench Outage -benchtime 3x` three times, in turns, and the median is that of the three runs' medians. Four clients wrote, on an otherwise idle virtual machine of 32 AMD EPYC cores, PostgreSQL 15. A killed node's time varies by 0.2 s with where in its lease it dies. Scale has the times of cuts between machines.
+
+The first row is of a build that always waited for the lease. A killed process's machine usually refuses connections, which ends that wait. Under the main job on 8 shards, the new primary then served about 0.3 s after the kill at 8,000 statements a second, and 0.5 s at 12,000 ([one run each](warm-failover.md#the-whole-job)).
+
+These were last measured on 0.1.0, at the median: a primary that is cut off takes 1.2 s, one that can send but not receive 1.4 s, and one that no gateway can reach 3.6 s. A disk that hung took 3.75 s once.
+
+A standby that is behind with its replay, or in the middle of a restartpoint, adds the time that it needs to finish. The size of the data adds none:
+
+| Three runs each, s | 1 GB | 10 GB |
+| --- | --- | --- |
+| The primary's node is killed | 0.87 to 1.00 | 0.70 to 1.02 |
+| The same, just after a standby has been slow during an update of 50 MB | 0.90 to 0.97 | 0.77 to 0.92 |
+| All three are killed and started, seconds after a checkpoint | 1.81 to 2.35 | 1.89 to 2.33 |
+
+That is `go test ./test/failover -run none -bench LargeShard -benchtime 3x -size-mb 10000 -timeout 30m`, on four cores of a busy machine with the files in memory. The former primary's return does take longer with more data.
+
+On 0.2.0, a switch under `pgbench -N` with 64 clients took 0.31 s on 8 cores. Under the ticket sale at 80% of its highest rate, with a primary and one of three gateways killed at once, p99 was back under 50 ms for the transactions due 2 s later in five runs of six, and 3 s later in the sixth (4 shards of 3 on six cores, 1,000 sessions).
+
+### What a fault costs others
+
+| case | measured |
+| --- | --- |
+| A killed gateway's locks are free after | 16 ms at the median, 19 ms at worst |
+| A paused gateway's locks are free after | 3.3 s at the median and at worst |
+| p99 on other shards, before and while shard 0 has no primary | 11 ms and 14 ms; 8 ms and 16 ms on a slightly earlier build |
+| The same for another shard, on that earlier build | 8 ms and 23 ms |
+
+Each figure is of six faults on 0.2.0, on an otherwise idle virtual machine of 8 AMD EPYC cores that ran the whole cluster: `go test ./test/audit -run none -bench . -benchtime 6x`. The load in the last two is 400 transactions a second on 3 shards of 3, while 160 other sessions wait for the lost shard. Failover has the times of that shard itself.
+
+A commit in doubt holds up only the keys that it wrote, until its home is back. `LOCK TABLE`, and DDL that creates, alters, renames, indexes, truncates or drops unpartitioned tables, hold up those tables. So do `COMMENT`, a `GRANT` on tables and a new view. One whose reach is not known, as with other DDL or dynamic SQL, holds up the whole shard.
+
+All three machines of a cluster lost power at once, three times in one ticket sale of 9,000 statements a second, with every unsynced write dropped. No acknowledged order was lost, and 799 lookups were answered rightly (dadde61).

@@ -62,3 +62,34 @@ The list comes from the library of `pg_buffercache`. Without that a standby warn
 ## Many tables
 
 5,000 tables with a key and a text column are 20,000 to 30,000 files. A start looks at each about eight times, and took 1.9 s of a crowded processor on each member before it could stand for election. Taking the inventory asked for each file twice, and two other walks opened each directory on a file's path. Those now take one system call for a file, which has not been timed. On a disk, [syncs matter more](bulk-work.md#what-is-left).
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Rejoining
+
+| A member's state | What it does |
+| --- | --- |
+| Behind | Streams the WAL that it missed. |
+| Holds WAL that the new primary lacks | Runs `pg_rewind`, which copies the changed pages and the WAL since the fork, or takes a new copy if that fails. |
+| Further behind than the primary's WAL reaches | Takes a new copy. |
+| Damaged | Hands over if it is the primary, and takes a new copy. |
+| Empty, or interrupted during a rewind | Takes a new copy. |
+| Its directory is deleted while it runs | Exits within a second, to be started again. |
+| Disk nearly full (under 32 MiB free) | Hands over if it is the primary and a standby has half of its reserve. It carries on when there is space, or takes a new copy once the primary's data would fit. |
+| Fails to start for about 10 s, for no known cause | Takes a new copy, at most twice an hour. It does not count as damaged. |
+
+A member gives up its data only once both others hold everything that it acknowledged. That is so for one that has missed a whole failover, even while another is away. Otherwise it takes the new copy beside the old one, which needs room for both.
+
+A former primary first empties the files that it made after its last checkpoint. Replay fills those that its WAL knows, and no other can become part of a later table.
+
+While a shard has a primary, `sluice status` calls a member caught up only once it follows that primary. It also shows what each member is doing (`leading`, `following`, `fencing`, `rejoining`, `copying`, `fetching`, `founding`, `waiting`) and its last problem. The metrics are `sluice_member_term`, `sluice_member_primary`, `sluice_member_caught_up`, `sluice_member_lag_bytes`, `sluice_member_lag_seconds` and `sluice_member_failures_total`.
+
+### Switching and replacing
+
+`sluice switch` makes a chosen member the primary. The old one first writes a checkpoint and waits for the member's replay, while it still serves. The switch is refused if the member has not caught up, is over 5 s behind, or has a full disk. A primary that gets SIGTERM hands over too. If the chosen member does not report within 3 s, as with a hung disk, another is elected. So is one that is further ahead. `sluice switch` then asks again once its member follows, three times in all.
+
+It ends the transactions that have made relations, so that their files go. It then stops PostgreSQL at once, with no shutdown checkpoint, and sends the standbys all the WAL that is left. So it needs no rewind, but its log shows a crash recovery. If a standby is away, it first allows a clean shutdown 200 ms.
+
+When a member is replaced, the old node stops counting at once, and exits if it still runs. If it is started again on its old directory, it refuses. Wait for `caught_up` before you replace another.

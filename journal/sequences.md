@@ -115,3 +115,21 @@ Rows a second from 8 clients of `pgbench`, on four shards of one with 10 idle co
 | The client gives the key | 4,424; 4,852; 4,742 | 4,580; 4,638; 5,452 |
 
 That is still [well below Citus](slow-paths.md#beside-citus), whose coordinator has the sequence in its own memory.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Sequences
+
+Every sequence gives its values on shard 0. So a `serial` or identity value drawn after another was acknowledged is the larger, on any shard and gateway, in triggers and functions too. The rows of `VALUES`, `COPY` and an ordered `INSERT ... SELECT` are numbered in their order. `setval`, `ALTER SEQUENCE` and `RESTART` work as in PostgreSQL. An insert locks its table before it draws, so `setval` is safe under a `LOCK` that keeps writers out.
+
+- An insert on another shard fetches its value from shard 0, which costs it [a round trip](sequences.md). While shard 0 is down, or DDL holds the sequence, it waits for 3 s and then counts as a conflict. Where inserts need neither order nor shard 0, use a `uuid`.
+- A serial shard key is drawn on shard 0, which then takes part in the commit. An autocommit `INSERT` of one row without `ON CONFLICT` is spared that, after its session's first 16, unless the session has used `currval` or `lastval`. If such a key is taken, it tries one more before it gives 23505.
+- If a role may insert only into other columns, the shards number its rows in turn, with a round trip for each change of shard. Where one row of such a role has both a default and a written `nextval`, the default draws last.
+- In a pipeline, consecutive runs of one `INSERT` without `ON CONFLICT` share that trip. So insert a batch table by table.
+- As in PostgreSQL, expect gaps. A batch that fails may have used the values of its later rows. A statement in which shards draw many values themselves may leave an eighth as many unused.
+- `CACHE` has no effect, since sessions share backends. `pg_sequences` and dumps show the value that you gave.
+- A value that a client has seen never comes again after a failover, even if its transaction did not commit.
+- Prefer `RETURNING` to `currval` and `lastval`.
+- A function or trigger is refused if it gives a value to a `GENERATED ALWAYS` column of a distributed table without `OVERRIDING SYSTEM VALUE`.

@@ -62,3 +62,33 @@ A million commits of history lasted 86 s under load. Twelve hours would take gig
 ## A prepared transaction's keys
 
 After a failover they were forgotten, so one dead home stopped a whole shard. A row in a table would be invisible until the commit. The name has room: it now ends in the tables and a 384-bit Bloom filter of the keys. With 8 keys, about one other key in 4,000 is held up by mistake.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### The shard's core
+
+`shard/core` makes every decision of a primary, and does no I/O: it takes events and returns effects, which `shard/primary` carries out. Each transaction's work on the shard is a **branch**, in one state at a time.
+
+| Question | Decided in |
+| --- | --- |
+| What may a statement touch? | The planner's `shardwire.Access`: tables, shard keys, and perhaps one row. What is not proved is everything, and only `plan/exempt.go` spares a statement its snapshot. |
+| Which commits does it wait for, and which state does it see? | `commit/see.go` |
+| Did it see that state? | `commit/recheck.go` |
+| Whose locks did it take over? | `commit/lockrule.go` and `claims.go`, by the table in `shardwire/lockmode.go`; `core/examine.go` |
+| Has a table that a commit read been locked since? | `commit/tablelocks.go` |
+| Who gets a row next, and who a backend? | `core/turns.go`, `core/backends.go`. Every wait is in one table, by age, with an alarm. |
+| When may an answer leave? | `core/outbox.go` |
+
+A statement gets its snapshot in one of three ways.
+
+| Way | For | Right because |
+| --- | --- | --- |
+| Imported | `REPEATABLE READ`, and slow reads | The snapshot is built as above. |
+| Native | `READ COMMITTED`, and branches that begin before their transaction has a snapshot | A **gate** holds back later commits on what it reads, until PostgreSQL has taken its snapshot. For stored code, which takes more, it then lets them through in order. Inserts, and writes to a row named by its key, need none. |
+| Tentative | Quick reads | The ledger checks afterwards that no commit on its keys got in the way. If one did, it runs again. |
+
+The **ledger** remembers what the last 2,048 commits wrote and locked, and indexes older ones by table, shard key and row for as long as some snapshot lacks them. That tells whether a snapshot can move forward, and how far it must move to show a lock's last holder. Where statements do not name their rows, it can only doubt that a lock has changed hands. An **examination** then asks the WAL (`shard/takeover`).
+
+Backends wait for no standby, so a commit is visible in PostgreSQL before it is on two disks. Every row, error, vote and resolution therefore waits in the **outbox** until the commits that it could reveal are durable, and leaves only under the node's lease, with a proof of the term. When processors run short, a shard flushes in **epochs** of up to 10 ms, or 20 on a slow network: the home's commits do not wait for the disk, and prepares go together. They are longest for **patient** clients, which have lately paused. A contested or hot row, or a transaction of ten round trips or more, cuts them to 1 ms (`core/epochs.go`). Patient clients' reads then leave their gateways in **convoys**, every 4 ms (`gateway/txn/convoy.go`).

@@ -106,3 +106,46 @@ At 819163b, 36 seeds of that on quiet 8-core machines made 216 splits under 749,
 An earlier series had the cluster's ports in the range that the kernel gives to connections. One node that started afresh after a failed attempt found its port taken, and exited. It now waits for the port.
 
 Not measured: a cluster on several machines. [The deletion has been redesigned since](bulk-work.md), for large shards.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### What clients see
+
+| Step | Takes | Meanwhile |
+| --- | --- | --- |
+| Each new member copies the shard from its primary, and follows it. | As long as a base backup | Nothing changes. |
+| The new shard elects a primary, and one transaction changes the ranges everywhere. | [A fraction of a second](split.md#figures) | Writes to the shard wait. Reads go on. |
+| Each half deletes the other's rows. | About as long as writing the shard once | Reads and writes go on. Scans of the two halves skip those rows, and are slower. |
+
+- A transaction that has written or locked anything on the shard gets 100 ms to finish. After that it is run again silently, or gets 40001 if it has shown a result. So split while no long load or migration runs.
+- A transaction that has shown results and whose snapshot is older than the split may get 40001 when it comes to either half. So may one that began during the deletion, with a statement that cannot skip rows. At `READ COMMITTED`, one that read before the split and writes on the new shard gets it at the commit. A result that is already streaming goes on.
+- A few statements cannot skip rows, and wait until the deletion is over. The command says how long the longest such write waited. Timeouts and cancels apply, `lock_timeout` too, and the wait does not count against `sluice.retry_timeout`.
+  - Some DDL, `LOCK`, and code that may lock a table or use any.
+  - Deleting a reference table's row, or changing its key, if other tables refer to it.
+  - Writes to a table that has rules, or whose trigger can change the shard key.
+  - Scans by a role that might have no right to the shard key: an `UPDATE` or `DELETE` that reads no column, and a statement that leaves the key out of a table with column grants.
+  - A foreign key's action that changes a shard key. An `UPDATE` of a shard key too, once such an update of its session has met a duplicate and been restarted for it.
+  - Some scans through a view that hides the key.
+  - An upsert on a global key. When shard 0 is split, also an upsert into a plain table from a scan, and an `UPDATE` or `DELETE` of a plain table that has keys across shards.
+  - `MERGE` with `NOT MATCHED BY SOURCE`, and a system column such as `xmin` in an explicit join.
+- The deletion runs none of your code: no trigger, even with `ENABLE ALWAYS`, and no rule, policy, foreign key or index expression.
+- Transaction ids, sequences, notifications and session-level advisory locks are not affected. Plain tables stay on shard 0.
+
+The copies and the deletion give way to busy clients.
+
+The deleted rows' space is used again after autovacuum, and the files do not shrink. A child of shard 0 empties its copies of plain tables and materialized views at once, unless they have a partial or expression index.
+
+### Failures
+
+Any node, and the command, may die at any step. Until the new shard serves, the old one has all the rows, and a failure only makes the command try again, at worst with new copies. An attempt holds writes back for 5 s at most. In that time the new shard remakes the hidden trigger of each distributed table that has one: with 14,600 such partitions on a busy machine, the first attempt ran out of time and the second took 4.6 s. It needs every shard's primary, the meta nodes and all the new members. Once the ranges have changed, the two primaries finish the deletion by themselves. After a failover they go on with the tables that are left.
+
+| After the command was interrupted | Does |
+| --- | --- |
+| `sluice split 3` | Finishes that split, and does not begin another. |
+| `sluice split 3 --abandon` | Gives it up, unless the ranges have changed. The new nodes delete their copies and wait for the next split; on one machine they are removed. |
+
+Do one or the other soon. Until then the old shard sends its WAL to the new members, and no outcomes are purged.
+
+An archive has no points from the change of ranges until the new shard's first base backup is done. A restore has as many shards as the cluster had at its point.

@@ -96,3 +96,32 @@ Eight planted bugs of the rule are caught. Two needed directed schedules, after 
 ## Tests
 
 `passedlock_test.go`, `lapse_test.go` and `closingsale_test.go` in `test/transactions`; `test/lockrule`; `tablelock_test.go` in `test/split`; and `tablelocks_test.go` in `internal/shard/core` and `test/simulation`.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Table locks
+
+A read lets go of its tables when it ends, so `LOCK` and DDL do not wait for its transaction as they would on PostgreSQL. One rule stands in for that wait:
+
+**A transaction that writes gets 40001 at its commit if another has held `ACCESS EXCLUSIVE` on a table since it read that table.** It does not matter what the locker did, or whether it committed. A transaction that only reads is never restarted for this.
+
+| the other transaction | counts |
+| --- | --- |
+| `LOCK TABLE` or `TRUNCATE`, also in stored code | Yes. |
+| DDL that drops, rewrites or detaches a table | Yes, for every table that its transaction has locked. |
+| Other DDL, such as adding a column or replacing a view | Only if its transaction also reads or writes a table. Most migration tools do, to record the migration. |
+| `REFRESH MATERIALIZED VIEW` | Yes, also against reads made while its transaction is open. A silent retry waits for its end. With `CONCURRENTLY`, no. |
+| `VACUUM FULL`, or `CLUSTER` outside a transaction block | No. |
+
+- A read counts from its snapshot. At `REPEATABLE READ` a lock that had ended before the read does not count, if the snapshot can move past it. A read covers the views, partitions and functions' tables that PostgreSQL has locked for it. If it fails, is closed early or is sent with the commit, it covers all that it might have reached. Asking for those locks costs up to a millisecond, which `BEGIN READ ONLY` spares.
+- A write or `FOR UPDATE` that matched no row is a holder too, against each mode that conflicts with its own.
+- At `READ COMMITTED`, and in a transaction's first statement, a read that has waited for a lock takes a new snapshot. If some of its rows or steps came before the wait it may keep the old one, and then counts as earlier than the lock.
+- A `STABLE` function reads by its statement's snapshot. So if only the function waits for a lock, in a transaction that has written on that shard, it misses the holder's commit, as it does in a prepared statement on PostgreSQL. Declare it `VOLATILE`, or name the table in the statement.
+- A new primary, or a shard that a split has made, knows of no earlier locks. A transaction that read before it began, and writes on it, gets 40001.
+- Every shard is told of each lock that counts, in `SHARE` mode or stronger. So such a lock needs every shard to be up, on a plain table too.
+
+To make lockers wait instead, begin with `LOCK t IN ACCESS SHARE MODE`, or read with `FOR SHARE`. That keeps a backend until the transaction ends.
+
+The lock of stored code reaches other shards when its statement ends. A transaction that commits only on those before then counts as earlier than the lock. While code runs that has `LOCK`, `TRUNCATE` or dynamic SQL, commits on its shard lock again what they have read, and get 40001 if they wait a second for anything but DDL.

@@ -31,3 +31,28 @@ For the same reason a client's spelling may be older than the retention while it
 ## Later faults
 
 An id that [a driver's resend](bugs/reprepare-pays-twice.md), [a deadline](bugs/deadline-id-reused.md), [a pooler](bugs/pgbouncer-session-stale-id.md) or [a day's idleness](bugs/idle-connection-id-expired.md) had parted from its request each has its own entry.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Transaction ids
+
+The parameter status `sluice.transaction_id` holds the id of the open transaction or, while the session is idle, the next id. So a client knows the id before it sends a transaction. `SELECT sluice.transaction_id()` gives the same.
+
+A connection's first answer brings its id. The greeting has none, because a pooler repeats one greeting to all its clients. A direct client saves that round trip with `sluice.greeting_id=on` in its startup message, such as `options='-c sluice.greeting_id=on'`. A gateway with `--greeting-id` makes that the default.
+
+```sql
+SELECT sluice.transaction_outcome('5be0c3a10000002f-41d07a9c0e17d3a4b5f608-17');  -- on any gateway: committed, aborted or expired
+```
+
+- The number at the end goes up by one with each transaction that has a `BEGIN`, a writing statement or a call of `sluice.transaction_id()`. A pipeline's later ids are therefore known too. A statement or a whole transaction counts even if it fails, or is skipped after an error.
+- Writing statements are `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `COPY FROM`, `NOTIFY`, `CALL`, `DO`, schema changes, and queries that call a function which may write.
+- A writing statement also counts if a cancel request stops it while it is prepared.
+- After "cached plan must not change result type" outside a block, JDBC and asyncpg silently prepare and send the statement again. If the next transaction repeats the refused one with the same values, it commits under both ids. It gets 40001 once if another session has asked about the first id, or if the gateway cannot tell: with over 64 KiB of parameters, or one whose type has changed and that is neither a number nor a string, or may have been rounded to an integer.
+- Other statements use up no id, so a query that a driver or pool sends unasked cannot shift it.
+- A block that only read is `aborted`, unless it called `sluice.transaction_id()`.
+- Asking about a running or unused id, even an expired one, stops it from committing for good, so treat ids as secrets. They cannot be guessed: 56 bits of the middle part are known only to the session.
+- The first part names the cluster, and says when the id expires. Another cluster's id reads `expired`, since its rows may have come by a dump. A session renews it between transactions, after a 24th of the retention, and announces that. The old and the new spelling name the same transaction, and the retention counts from its first statement.
+
+Views and logs show a transaction that uses up no id under a number above 549,755,813,888.

@@ -88,3 +88,21 @@ The later stalls came on all shards at once, with `link` as the longest wait of 
 Each of the 1,250 logins reads the catalog's version on shard 0, unless it can share a read. I took that query for one that is planned each time, and split it so that it could not be. A login's time on the shard was 926, 876 and 990 µs before, and 891, 1,037 and 1,184 after, so that was dropped.
 
 A change of timeline still removes the spare WAL segments, and an audit still starts parallel workers at the peak. Neither was priced.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Spare backends
+
+A standby keeps backends ready for its primary's work, so that after a failover the backlog does not wait for dozens to start and plan. They plan the primary's 32 most frequent statements, with values that clients have sent, and run none.
+
+| | |
+| --- | --- |
+| How many | Twice as many as the primary usually has in use, from 8 to 32, and an eighth more for the node itself. None while the primary has fewer than 8. |
+| Which statements | Those that run no stored code, are under 4 KiB with their values, and have run about 300 times. |
+| Ready | About a minute after a load of a dozen statements begins, and later on a machine that is full. Its members together spend at most 4% of its time on this. A change of the schema, a role or a role's settings begins that anew. |
+| Closed | 15 minutes after the last such statement. |
+| Metric | `sluice_member_spare_backends` |
+
+A standby's shared buffers hold only the pages that it has replayed. Pages that the primary only reads are not loaded ahead.
