@@ -87,10 +87,41 @@ func TestOnACluster(t *testing.T) {
 
 	for _, scenario := range []string{"point --literal", "write", "transfer --span 3 --pipelined --skew 0.9 --random-order",
 		"export --form ordered", "copy --batch 1000", "aggregate", "connect", "migrate --beside 3"} {
-		t.Run(scenario, func(t *testing.T) {
+		t.Run(scenario, func(t *testing.T) { doesWork(t, scenario+" --rows 5000", dir) })
+	}
+	// The second run of each meets what the first has left.
+	for _, scenario := range []string{"notify", "feed", "feed", "queue --jobs 100", "queue --jobs 100"} {
+		t.Run(scenario, func(t *testing.T) { doesWork(t, scenario, dir) })
+	}
+}
+
+func doesWork(t *testing.T, scenario, dir string) {
+	t.Helper()
+	testcluster.Lengthen(t, func(factor int) error {
+		if total := mustRun(t, scenario+" --sessions 2 --warmup 0s", dir, seconds(factor)).Summarize().Total; total.Statements+total.Rows == 0 {
+			return errors.New("it did nothing")
+		}
+		return nil
+	})
+}
+
+//test:planted
+func TestTheQueueCatchesPlantedBugs(t *testing.T) {
+	const queue = "queue --jobs 100 --sessions 2 --warmup 0s --step "
+	dsn := plainpg.Start(t)
+	for _, bug := range []struct{ name, when, body, want string }{
+		{"a job comes back", "AFTER DELETE", "INSERT INTO bench_jobs VALUES (OLD.id, OLD.tag)", "done twice"},
+		{"a job is lost", "AFTER INSERT", "DELETE FROM bench_jobs WHERE id = NEW.id AND id = 100", "is gone"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
 			testcluster.Lengthen(t, func(factor int) error {
-				if total := mustRun(t, scenario+" --rows 5000 --sessions 2 --warmup 0s", dir, seconds(factor)).Summarize().Total; total.Statements+total.Rows == 0 {
-					return errors.New("it did nothing")
+				if out, err := run(t, queue+"prepare", "--dsn", dsn); err != nil {
+					t.Fatal(err, out)
+				}
+				testcluster.Dial(t, dsn).Run("CREATE OR REPLACE FUNCTION bug() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + bug.body +
+					"; RETURN NULL; END $$; CREATE TRIGGER bug " + bug.when + " ON bench_jobs FOR EACH ROW EXECUTE FUNCTION bug()")
+				if out, err := run(t, queue+"run", "--dsn", dsn, seconds(factor)); err == nil || !strings.Contains(out, bug.want) {
+					return fmt.Errorf("got %s, without %q:\n%s", fmt.Sprint(err), bug.want, out)
 				}
 				return nil
 			})

@@ -17,7 +17,8 @@ import (
 
 // Commands returns the scenarios.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{pointCommand(), writeCommand(), transferCommand(), exportCommand(), copyCommand(), aggregateCommand(), connectCommand(), migrateCommand()}
+	return []*cobra.Command{pointCommand(), writeCommand(), transferCommand(), exportCommand(), copyCommand(), aggregateCommand(), connectCommand(),
+		migrateCommand(), notifyCommand(), feedCommand(), queueCommand()}
 }
 
 // filler brings a row to about 100 bytes.
