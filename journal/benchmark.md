@@ -40,3 +40,9 @@ I had expected the protocol code to be the cost. It falls with the number of thr
 ## What counts as late
 
 Dropping refused transactions from the histogram would let a system reach any p99 by refusing. They go into a bucket beyond all others, so a run that refuses more than 1% has no p99 at all.
+
+## Notifications, the feed and a queue
+
+These were slow for long because nothing timed them. Two ways to time a delivery were open. A consumer beside the load can report its lag, but then the goodput is the writers', and a feed that falls behind for ever still shows a fine rate. So each sender waits for its own message to arrive. The frame's latency is then from the statement to the receiver, and a closed loop's goodput is the rate that is really delivered. The price is sessions: the feed gathers commits for up to 100 ms, so 10,000 a second take over 1,000 of them.
+
+A message is its sender's number and a count. That catches a loss, a double and a change of one sender's order, and not the order between senders, which `sluice verify` checks. The queue counts each job's additions less its completions, and compares what is left with the table.

@@ -47,7 +47,7 @@ New testers also kept finding old bugs that need no fault at all, such as [half 
 
 ## What the fixes cost
 
-The main job runs 11% slower than on caab299, and point reads 33%. [Benchmarks](../docs/benchmarks.md#since-020) has those runs and their method. At ed0aea6 the same comparison gave 16% and 31%, and 17% for writes. Runs of one build differ by more than that, so the later [round trip after each flush](bugs/last-moment-of-wal.md) has no cost that shows on one machine. Between machines it adds their distance to each commit.
+The main job runs 11% slower than on caab299, and point reads 33%. [The earlier figures](earlier-figures.md#since-020) have those runs and their method. At ed0aea6 the same comparison gave 16% and 31%, and 17% for writes. Runs of one build differ by more than that, so the later [round trip after each flush](bugs/last-moment-of-wal.md) has no cost that shows on one machine. Between machines it adds their distance to each commit.
 
 An earlier comparison of the same kind tells where that comes from. Commit c001cfb had the verifying reader of WAL, the scrub and the new claims, and no cache of reads. It did not yet [confirm a leader after each request](bugs/stopped-clock-reads-stale.md). These are statements a second, in all three runs of each build.
 
