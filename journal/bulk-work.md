@@ -83,3 +83,50 @@ The shares are guesses. A test checks the arithmetic, and no run has shown what 
 4. **A table with a partial or expression index is swept by one backend at a time.** The patch lifts that for indexes that call only PostgreSQL's own functions.
 5. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
 6. Autovacuum then reads and writes both halves again, which no figure here includes.
+
+## The details of COPY at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Keys that PostgreSQL must compute
+
+The gateway reads the usual spellings of keys itself. Shard 0 computes the others, 50,000 rows or 8 MiB at a time, which is slower:
+
+- a key from a default, such as a `serial` column left out of the column list, or the `DEFAULT` option's marker;
+- a `timestamptz` without an offset, a date or time not in ISO 8601, `infinity` and `NaN`;
+- a key with characters beyond ASCII, in an encoding other than UTF-8.
+
+It computes other columns' defaults in the same way if they use a plain table.
+
+Each such batch is a COPY statement of its own on each shard. Only `serial` and identity values are drawn while the shards go on copying, except for the first and the last batch.
+
+Where batches would show, each shard runs one COPY instead:
+
+- if the table has an `AFTER` or statement trigger, or a foreign key to itself;
+- if a `STABLE` function in `WHERE`, a check, a default or a trigger reads a table that the COPY changes, or at `READ COMMITTED` any table.
+
+If shard 0 computes defaults for such a COPY, the rows wait within the gateway's budget of memory and disk until the input has ended.
+
+All `STABLE` functions of a COPY see one snapshot. At `READ COMMITTED` it is taken when the shards start copying, or when shard 0 computes its first default.
+
+### Limits
+
+| limit | what happens |
+| --- | --- |
+| A row is at most 256 MiB. | Error 54000. |
+| The gateway keeps 16 MiB of a transaction's input by default. | A larger COPY is not retried silently: a conflict or failover gives 40001. |
+| Several rows are bad. | The error is about one of them, not always the first. |
+| Lines end in a carriage return alone, and one starts with a byte that is invalid in its encoding. | The error may name an earlier line. |
+| The gateway adds a column to the rows, or replaces a key. | It keeps the first 100 bytes of the latest rows for errors, up to 8 MiB in all. A line beyond ASCII in another `ENCODING` than UTF-8 may be quoted in part, or not at all. |
+| A key in binary format is malformed. | The error names no line. |
+| Rows that wait for the end of the input pass `--spill-size`. | Error 53400. Load the file in parts. |
+| `ON_ERROR ignore` | Each shard sends its own notices, with its own line numbers. `REJECT_LIMIT` needs them if `WHERE` or a trigger has dropped rows too, so with notices off such a `COPY` is refused once more rows than the limit are missing. |
+| `ENCODING 'SHIFT_JIS_2004'` or `'JOHAB'` | Refused with 0A000. Convert the input to UTF-8. |
+| Other encodings than UTF-8 | The NULL and DEFAULT markers, and defaults in CSV, must be ASCII. |
+| A time, other than a shard key, that holds `now`, `today`, `tomorrow` or `yesterday`; the `DEFAULT` option on a reference table | Refused with 0A000. Leave the column out of the list, so that it gets its default. |
+| A default that reads a distributed table, the reference table that is being loaded, or a table that it or a `BEFORE` trigger changes and both use; a function in `WHERE` that reads another shard key than the row's | Refused with 0A000. Put the values in the input, or filter it first. |
+| The `DEFAULT` option, with a `serial` column or a key that has a default in the column list; a role that may not insert into a `serial` column | The shards number the rows in turn, with a COPY statement for each change of shard. That is as slow as single inserts. Refused with 0A000 if the table has an `AFTER` or statement trigger or a foreign key to itself, or if a `STABLE` function reads what the COPY changes. |
+| At `READ COMMITTED`, `STABLE` functions read tables both in a default that shard 0 computes and elsewhere, or while the shards number rows in turn | The COPY holds back commits on those tables for up to a second. If they change after that, and before its last round begins, it gets 40001. `REPEATABLE READ` avoids both. |
+| An empty NULL marker in text format, and a computed default that is empty | Refused with 0A000. Use CSV. |
+| Binary export of arrays or records of users' types | The type OIDs inside are those of the row's shard. PostgreSQL ignores them when it loads the file. |
+| Files and programs on the server | Refused. Use `\copy`. |
