@@ -147,4 +147,4 @@ A refused or abandoned transaction is infinitely late: "never". The [network's s
 
 A gateway was killed at three minutes, and a primary at six. Neither came back. Goodput in thousands, second by second from just before: 98, 76, 86, 90, 88, 81, 99 for the gateway, and 101, 92, 98, 100 for the primary.
 
-![Goodput and latency in the ten-minute run](../docs/pellbrook-64-shards.svg)
+![Goodput and latency in the ten-minute run](pellbrook-64-shards.svg)

@@ -62,3 +62,18 @@ The simulation runs `confirm.Rounds` and `Coverage`, with messages that take tim
 Random schedules almost never tear a snapshot this way: 40,000 did not. So there are directed ones, and a check named `terms` that judges each message as it leaves. With that check, 1 of 3,000 random schedules showed the old fault.
 
 Three of the first twelve planted bugs slipped past 50,000 random schedules, and each got a directed one. My first schedule for a late decision showed nothing, because the successor found the transaction prepared and had its home abort it. The successor's question must be delayed too.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Proof of a term
+
+A deposed primary whose clock has stopped still believes in its lease. So two things are proved without a clock.
+
+| What | How | Where |
+| --- | --- | --- |
+| No successor's commit lies below the timestamps that an answer tells of. | A standby has **confirmed** the term in a round, begun after the primary heard of those timestamps or of the last start of any term before them. | `shard/core/proof.go`, `confirm` |
+| No successor had served when the request left. | Beside the request, the gateway runs a **beat**: a majority of the meta nodes give a tick, and the last tick at which any shard started a term. The answer waits until that shows no new start. | `gateway/txn/proof`, `meta/oracle/beat` |
+
+One beat serves all sessions and shards, and a primary runs a round only after a start. A `REPEATABLE READ` transaction waits for one at its first query. Its later answers wait only if they are errors, come from stored code or show a commit newer than the gateway's last beat. When processors run short, beats are 2 ms apart, or at most 1 ms from a session's fourth batch in a row. If a term has started or the oracle is 20 ms late, the primary is asked for a round in the beat's place. Lookups, resolutions, sequence values, splits, archive cuts and catalog reads always have their own rounds.

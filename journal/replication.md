@@ -58,3 +58,48 @@ The main job at scale 0.02 on 8 shards of 3 and ten cores, 400 sessions in a clo
 About 0.5% of waits for a standby took over 20 ms, four times the share of slow local flushes. One cause is that a receiver fills and syncs a new 4 MiB segment before it writes to it: 8 ms on an idle disk, right after the primary has paid the same. Both standbys reach that point together, so sending to the other does not help. `min_wal_size` now equals `max_wal_size`, so segments that have been made are always recycled. That does nothing for a young cluster's first two checkpoints, and we have not measured it by itself. For those, standbys [fill no segments](epochs.md#the-tail).
 
 We nearly had the node make segments ahead of PostgreSQL. It is unsafe: a checkpoint that recycles a segment checks that the name is free, syncs, and only then renames, so it could replace a file of ours that had meanwhile been written to.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Replication
+
+The primary's node, not its PostgreSQL, sends the WAL to the standbys' ordinary receivers. PostgreSQL commits locally, and the node holds back every answer that could reveal a commit until a standby has flushed it. Each receiver reaches the primary through its own node, which raises its floor and passes the acknowledgement on. So a standby whose node is paused takes no WAL. There is nothing to tune.
+
+- No WAL leaves a primary, for a standby, a copy or the archive, before its whole record and its pages' headers have been verified.
+- WAL that an answer waits for goes at once to the standby that last answered first, and after 10 ms to the other too. Otherwise each gets it within 200 ms.
+- A busy standby replays in batches, about four a second.
+- A standby that owes progress and makes none for 15 s, in receiving or in replay, is no longer `caught_up`, and its node restarts its PostgreSQL. That holds while it catches up, too. One that is cut off from its primary is unhealthy after 10 s, and a primary without any standby after 3 s.
+- Every member keeps the WAL that another lacks, so a failover needs no new copy. It is kept for a standby that is connected, or still catching up after a start or a copy, until it takes half the disk's free space, and for one that is away up to `--max-wal-mb`. A standby whose node is silent counts as away once it has taken no WAL for 4 s.
+
+The node listens at `--pg-addr`, and passes base backups and rewinds on to PostgreSQL. `pg_stat_replication` shows only those.
+
+### An election
+
+1. The primary asks its standbys for a lease every 200 ms. A lease lasts 700 ms. Without one the primary holds its answers back, and that is all that a lapse does. Since a clock can stop, each answer also needs a proof of the term: the meta nodes say that no term has started since the request left or, without them, a standby says that it knows of none.
+2. A standby suspects the primary after 1.1 s of silence, when its link breaks, or when the primary resigns. Time that the standby itself was stalled does not count. While either has been waking late for want of processor time, it waits longer, up to 2.5 s.
+3. Once enough members suspect it to elect another, one takes the next *term* from the meta nodes.
+4. Each member that hears of the term stops receiving WAL, replays what it has, waits until the last lease that it granted is over, and reports its position. It does not wait if the primary's machine refuses connections to it, as after a crash of the process. An old primary stops PostgreSQL first. A member that cannot log in within 2 s, as when the WAL ends while vacuum has locked a catalog, restarts PostgreSQL to read its position from the control file.
+5. Reports from two members that have caught up are enough, or else from all that are not damaged. The highest timeline wins, then the highest LSN. The candidate appoints nobody if two members are empty, damaged or below their floors, or if the winner lacks what such a member has shared. If the winner is a former primary that is still reading its files, the standbys first fetch the end of its WAL, and one of them wins.
+6. The winner is promoted onto a timeline whose number is the term. It finishes any restartpoint, commits a *barrier* record through a standby, recovers prepared transactions, checks its files and collations, and then tells the gateways. A winner that fails at this leaves the next election to the others.
+
+PostgreSQL always starts as a standby with no upstream, and dies with its node. Any restart of a primary's PostgreSQL is a new term, in a shard of one too.
+
+### Stepping down
+
+A primary can hold its lease and yet be of no use. It checks itself twice a second, and hands over when it keeps failing at something that a standby has just done.
+
+| The primary finds that | While a standby | For |
+| --- | --- | --- |
+| a test commit waits and no standby gets further, as with a hung disk or blocked replication | writes to its own disk within 250 ms | 2 s |
+| a read from its disk waits | reads from its own within 250 ms | 10 s |
+| it gets no tick, and no answer from the meta nodes | gets both within 250 ms | 1.5 s |
+
+So a busy machine, or meta nodes that are down for everyone, cause no election. The test commit is made only while transactions are open and none commits. A member that steps down again within two minutes first waits twice as long, up to 16 times. The reason is in its log.
+
+The old primary stays out of the election that follows, if both others have caught up.
+
+A primary that some or all gateways cannot reach stays. After 3 s of silence their links break, and half a second later they connect through one of its standbys, which only copies bytes. They log that, and try the direct way every 2 s.
+
+A gateway or member that reaches only one meta node asks the others for ticks through that one, after a stall of about a second. It too logs that, and tries the direct way every 2 s.

@@ -27,3 +27,25 @@ A repartition is a stage that leaves its rows somewhere other than in memory, an
 Whole statements, split inserts, steps, pieces and `COPY` each built their own parts. Now `send.go` addresses, queues and sends them. The executor sees the transaction through an interface, which is what lets tests fake the shards. A package of its own would have made the compiler guard that route, but nearly all of a `Run` would have had to be exported. A test reads the gateway's source instead, and lists the files that send.
 
 A statement for one shard still makes no `execution`.
+
+## The details at 6a0b8132
+
+These were in the manual, which now keeps only what a user acts on.
+
+### Plans that span shards
+
+A statement for one shard is relayed as it is. For any other the planner writes a **program**, which is plain data in `gateway/plan/physical`. A **step** is one SQL statement. Everything that is done with steps is a type there, with a counterpart in `gateway/execute` that runs it, shows it in `EXPLAIN`, and says whether a cursor may use it.
+
+| Kind | Decides | Types |
+| --- | --- | --- |
+| Dispatch | What each shard gets of a step | The same for all; `Narrow`, only its own keys; `Repartition`, its share of gathered rows; `Deal`, the same for a write, in order; `Copies`, a reference table's write |
+| Stage | How steps give rows to later ones | `Gather`, in memory or on disk; `Trace`, the rows that a recursive query reaches; `Claim`, which locks only as many rows as a `LIMIT` takes; `JoinLock`, which locks the rows of a join after it has run; `Write`, for writes that share tables |
+| Ending | How the client's result comes about | `Return`, with any merge and limit; `FirstRows`, a join tried on the first rows of one table; `Fold`, sums in the gateway; `Pour` and `InsertRuns`, inserts in several statements; `Count`, the tag of an earlier step |
+
+A cached program assumes few rows, which travel as parameters. When they turn out to be many, the executor asks for another program (`execute/methods.go`), and the rows travel as files.
+
+In a `Write`, a shard gets all its steps as one SQL statement (`plan/exchange`). Between two of them it stops at an **exchange**, as stored code does for a call, to hand over the rows of one and get the inputs of the next. So PostgreSQL itself hides each step's writes from the others, and holds back triggers and checks.
+
+To add an operation, give it a type in `physical`, make it in `plan/draft.go`, and implement the interface in `execute/stage.go` or `dispatch.go`. `execute/fake_test.go` runs programs against fake shards. Work on rows that needs no transaction belongs in `execute/operator`.
+
+All statements, `COPY` included, reach their shards through `execute/send.go`. A test fails if a second route is added.

@@ -10,6 +10,6 @@
 
 **A wrong answer beside it.** The new test showed that a gathered value which got its domain back also got the domain's collation, although its column or expression had another: `ORDER BY f(v)` sorted by the collation of `f`'s result type, where PostgreSQL takes that of `v`. Such a value now has the default collation until its own is lent to it.
 
-**Cost.** A subquery for each gathered value of such a domain. A write in `WITH` that does return a value with a collation is still [refused](../../docs/sql.md#refused).
+**Cost.** A subquery for each gathered value of such a domain. A write in `WITH` that does return a value with a collation is still [refused](../../docs/compatibility.md#writes).
 
 **Test.** `unrelated_collations.sql` in `test/sql`. `whole_rows.sql` and `documents.sql` have their first statements back.

@@ -22,11 +22,18 @@ func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 		slices.Sort(names)
 		return slices.Compact(names)
 	}
-	tests, err := filepath.Glob("../*/*_test.go")
+	const page = "../../docs/known-issues.md"
+	files, err := filepath.Glob("../*/*_test.go")
 	testcluster.Check(t, err)
-	marked := find(`testcluster\.KnownBug\(t, "([\w-]+)"`, tests...)
-	listed := find(`(?m)^\| \[([\w-]+)\]\(\.\./journal/bugs/`, "../../docs/known-issues.md")
+	marked := find(`testcluster\.KnownBug\(t, "([\w-]+)"`, files...)
+	listed := find("(?m)^\\| ([\\w-]+) \\|.*\\| `Test\\w+` \\|$", page)
 	if !slices.Equal(marked, listed) {
-		t.Errorf("tests are expected to fail for %v, and the known issues are %v", marked, listed)
+		t.Errorf("tests are expected to fail for %v, and the known issues with a test are %v", marked, listed)
+	}
+	tests := find(`(?m)^func (Test\w+)\(`, files...)
+	for _, test := range find("`(Test\\w+)`", page) {
+		if !slices.Contains(tests, test) {
+			t.Errorf("the known issues name %s, which does not exist", test)
+		}
 	}
 }

@@ -36,14 +36,16 @@ func TestLinksLeadToWhatIsPacked(t *testing.T) {
 		}
 		file = path.Join(path.Dir(page), file)
 		top, _, _ := strings.Cut(file, "/")
-		if _, err := fs.Stat(root, file); err != nil || !slices.Contains(packed, top) {
+		if _, err := fs.Stat(root, file); err != nil {
+			t.Errorf("%s links to %s, which does not exist", page, target)
+		} else if !slices.Contains(packed, top) && !strings.HasPrefix(page, "journal/") {
 			t.Errorf("%s links to %s, which is not packed", page, target)
 		} else if anchor != "" && !slices.Contains(anchors(read(file)), anchor) {
 			t.Errorf("%s links to %s, which has no such heading", page, target)
 		}
 	}
 	links := 0
-	for _, top := range packed {
+	for _, top := range append(packed, "journal") { // which is not packed, but links to the manual
 		err := fs.WalkDir(root, top, func(page string, _ fs.DirEntry, err error) error {
 			if err == nil && path.Ext(page) == ".md" {
 				for _, match := range link.FindAllStringSubmatch(code.ReplaceAllString(read(page), ""), -1) {

@@ -64,7 +64,7 @@ func findSuite(name string) (*suite, error) {
 	case name == "unit": // those that need no cluster
 		s.packages, s.short, s.depth = unitPackages, true, notDeep
 	case name == "smoke": // a few that do, and those that read the manual
-		s.packages = []string{"./test/audit", "./test/sql", "./test/verify", "./test/bench", "./test/feed", "./test/movein", "./test/upgrade"}
+		s.packages = []string{"./test/audit", "./test/sql", "./test/verify", "./test/bench", "./test/feed", "./test/movein", "./test/upgrade", "./test/manual/examples"}
 		s.only = regexp.MustCompile(`^Test(Scripts|PromisesHoldWhileNodesFail|EveryPlantedBugStillApplies|KnownIssues.*|TheManual.*|SaleBehindHAProxy.*)$`)
 	case name == "race-cluster": // the gateway's sessions and its executor, in nodes that are built to detect races too
 		s.packages, s.race = []string{"./test/session", "./test/sql"}, true

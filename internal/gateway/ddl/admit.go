@@ -44,7 +44,7 @@ func admit(tree *pg.Node) error {
 	}
 	message := tree.ProtoReflect()
 	kind := message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name()
-	return sqlerr.Unsupported("It concerns a single server, or cannot be done on all shards at once. See docs/schema.md for what is supported.",
+	return sqlerr.Unsupported("It concerns a single server, or cannot be done on all shards at once. See docs/compatibility.md for what is refused.",
 		"this statement (%s) is not supported", strings.ReplaceAll(strings.TrimSuffix(string(kind), "_stmt"), "_", " "))
 }
 
