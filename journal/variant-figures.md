@@ -116,7 +116,7 @@ The longest time between two commits, as the median and the worst of three fault
 - **Sluice** has two gateways, and default settings but for its shared buffers.
 - **Citus** 13.6 has a coordinator and 8 workers, each with two standbys of which any one is synchronous. It runs in Linux's batch class, with Unix sockets between coordinator and workers, cached connections, `open_datasync`, and no `hot_standby` or JIT. It has 48 sessions wherever Sluice has more. Its audits see torn totals, which is not counted against it. To run it, add `--dsn` and `--server-pids`.
 
-Not measured: the highest rates that Citus and 55ffa9f hold, ten minutes of any system but Sluice, and the helpdesk job in an open loop. Exports, COPY and logins were last measured on [earlier builds](../docs/benchmarks.md).
+Not measured: the highest rates that Citus and 55ffa9f hold, ten minutes of any system but Sluice, and the helpdesk job in an open loop. Exports, COPY and logins were last measured on [earlier builds](earlier-figures.md#closed-loops).
 
 ## Scale
 
