@@ -32,6 +32,15 @@ func (msg Message) apply(m *Member) {
 		m.hearResignation(msg.Successor)
 	case msg.Role == Candidate && m.leader == ID{}:
 		m.suspectAt = m.now + Patience
+	case m.leader != ID{}:
+		m.hearStandby()
+	}
+}
+
+// hearStandby learns that the network works. Until then a leader's silence proves nothing, unless its link has broken.
+func (m *Member) hearStandby() {
+	if linked := m.peers[m.leader.Index].staleAt > 0; linked && !m.reprieved {
+		m.suspectAt, m.reprieved = max(m.suspectAt, m.now+reprieve), true
 	}
 }
 
@@ -44,7 +53,7 @@ func (m *Member) hearLeader(from ID, msg Message) {
 	}
 	// A leader that can send but not hear has no lease, and is no sign of life.
 	if msg.Leased {
-		m.suspectAt = m.now + m.patienceWith(msg.Late)
+		m.suspectAt, m.reprieved = m.now+m.patienceWith(msg.Late), false
 	}
 	if msg.Serving {
 		m.fruitless, m.unfitUntil, m.lastServed = 0, 0, m.term
@@ -101,7 +110,7 @@ func (g Gone) apply(m *Member) {
 func (m *Member) suspects() bool { return m.role != Leader && m.now >= m.suspectAt }
 
 // beats reports whether this member sends on a timer. A content standby only answers its leader.
-func (m *Member) beats() bool { return m.size > 1 && (m.leader == ID{} || m.suspects()) }
+func (m *Member) beats() bool { return m.size > 1 && (m.leader == ID{} || m.now >= m.suspectAt-doubtTime) }
 
 // state returns what this member tells everyone.
 func (m *Member) state() State {

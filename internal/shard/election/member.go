@@ -15,6 +15,10 @@ const (
 	// Patience is how long a standby waits for a sign of life before it suspects the leader.
 	Patience = 1100 * time.Millisecond
 
+	// A standby begins to beat doubtTime before it would suspect the leader. That gives the other time for a reprieve.
+	doubtTime = 3 * Heartbeat
+	// reprieve is how long a leader has to get through, once the other standby has.
+	reprieve = doubtTime - Heartbeat/2
 	// grantTime runs from the request's arrival, and allows for clocks whose rates differ by 5%.
 	grantTime = LeaseTime + LeaseTime/20
 	// freshTime is how long a peer's state counts as current.
@@ -102,6 +106,8 @@ type termState struct {
 	join      Join
 	admission Admission
 	attached  bool
+	// reprieved says that the other standby has been heard since the leader's last sign of life.
+	reprieved bool
 }
 
 type peer struct {
@@ -157,7 +163,7 @@ func (m *Member) Wake() time.Duration {
 	if m.beats() {
 		wake = min(wake, m.beatAt)
 	}
-	for _, at := range [...]time.Duration{m.suspectAt, m.campaignAt, m.retryAt} {
+	for _, at := range [...]time.Duration{m.suspectAt - doubtTime, m.suspectAt, m.campaignAt, m.retryAt} {
 		if at > m.now {
 			wake = min(wake, at)
 		}
@@ -238,12 +244,15 @@ func (m *Member) promise(term uint64) {
 	if term <= m.term {
 		return
 	}
+	if m.role == Leader { // its pauses have been dealt with, and should not slow the next failover
+		m.late = lateness{}
+	}
 	m.term, m.termState = term, termState{}
 	for i := range m.peers {
 		p := &m.peers[i]
 		p.lease, p.admitting, p.admission = 0, false, Admission{}
 	}
-	m.suspectAt, m.retryAt, m.late = m.now+Patience, 0, lateness{}
+	m.suspectAt, m.retryAt = m.now+Patience, 0
 	// Each skipped term leaves a file on every member, so failing elections slow down.
 	m.fruitless++
 	m.campaignAt = m.now + backoff(m.fruitless-2)

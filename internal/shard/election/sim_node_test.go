@@ -141,6 +141,9 @@ func (n *node) Send(index int, m Message) {
 			if n.chance(n.lateness) {
 				delay = n.upTo(4 * time.Second)
 			}
+			if n.now < n.stalledUntil {
+				delay += n.stalledUntil - n.now + n.upTo(100*time.Millisecond)
+			}
 			if !n.chance(n.loss) {
 				to.later(delay, func() { to.handle(m) })
 			}

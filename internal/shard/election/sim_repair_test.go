@@ -112,6 +112,44 @@ func TestLeaderThatIsShortOfProcessorTimeStays(t *testing.T) {
 	})
 }
 
+func TestNewLeaderOfABusyShardStays(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		for range 3 {
+			for _, n := range w.nodes {
+				w.pause(n, 700*time.Millisecond)
+			}
+			w.run(time.Second)
+		}
+		old := w.primary()
+		old.handle(Yield{To: (old.id.Index + 1) % MaxMembers})
+		w.settle()
+		term := w.record.Term
+		w.pause(w.primary(), 1500*time.Millisecond)
+		if w.run(3 * time.Second); w.record.Term != term {
+			w.fail("an election took place")
+		}
+	})
+}
+
+func TestStalledNetworkElectsNobody(t *testing.T) {
+	searchCalm(t, func(w *world) {
+		term := w.record.Term
+		for range 10 {
+			stall := w.upTo(5 * time.Second)
+			w.stalledUntil = w.now + stall
+			w.run(stall + time.Second + w.upTo(time.Second))
+		}
+		if w.record.Term != term {
+			w.fail("an election took place")
+		}
+		w.stalledUntil = w.now + 3*time.Second
+		w.pause(w.primary(), time.Minute)
+		if w.run(3*time.Second + Patience); w.record.Served != term+1 {
+			w.fail("a leader that stopped during a stall was not replaced in time")
+		}
+	})
+}
+
 func TestOnePauseDoesNotSlowTheNextFailover(t *testing.T) {
 	searchCalm(t, func(w *world) {
 		w.pause(w.anyNode(), w.upTo(3*time.Second))

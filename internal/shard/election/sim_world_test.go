@@ -27,6 +27,8 @@ type world struct {
 	// readTime is how long a former primary reads its files.
 	readTime time.Duration
 	metaDown bool
+	// stalledUntil is when the network delivers the members' messages again.
+	stalledUntil time.Duration
 
 	// promised is the log that clients have been told of. It may only grow.
 	promised []entry
