@@ -15,6 +15,7 @@ type Guest struct {
 	// called says that it has had work since its clock was last read.
 	called atomic.Bool
 	ran    time.Duration // needs mu
+	favour favour
 }
 
 var guests sync.Map // the keys are those that have not left

@@ -1,10 +1,12 @@
 package cores
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 // mostWeighed is the number of threads beyond which a group's weight grows no more.
@@ -32,9 +34,20 @@ func groupLedBy(pid, session int) *group {
 
 // weigh gives each of so many threads the weight that it would have without groups. That takes CAP_SYS_NICE.
 func (g *group) weigh(threads int) {
-	const step, least = 1.25, -20 // of Linux's nice values
-	nice := max(g.own-int(math.Round(math.Log(float64(min(threads, mostWeighed)))/math.Log(step))), least)
-	if nice != g.nice && os.WriteFile(g.path, []byte(strconv.Itoa(nice)), 0) == nil {
+	const step = 1.25 // of Linux's nice values
+	g.shift(-int(math.Round(math.Log(float64(min(threads, mostWeighed))) / math.Log(step))))
+}
+
+// shift sets the nice value relative to the group's own. It returns false if Linux wants a pause first.
+func (g *group) shift(by int) bool {
+	const least = -20
+	nice := max(g.own+by, least)
+	if nice == g.nice {
+		return true
+	}
+	err := os.WriteFile(g.path, []byte(strconv.Itoa(nice)), 0)
+	if err == nil {
 		g.nice = nice
 	}
+	return !errors.Is(err, syscall.EAGAIN)
 }

@@ -6,20 +6,48 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 )
 
-func TestAGroupWeighsAsMuchAsItsThreads(t *testing.T) {
+// startLeader returns a process that leads a group with a nice value of -1.
+func startLeader(t *testing.T) int {
+	t.Helper()
 	leader := exec.Command("sleep", "1000")
 	leader.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := leader.Start(); err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _, _ = leader.Process.Kill(), leader.Wait() }()
+	t.Cleanup(func() { _, _ = leader.Process.Kill(), leader.Wait() })
 	pid := leader.Process.Pid
 	path := fmt.Sprintf("/proc/%d/autogroup", pid)
 	if err := os.WriteFile(path, []byte("-1"), 0); err != nil {
 		t.Skipf("groups cannot be weighed here: %v", err)
 	}
+	return pid
+}
+
+func TestAFavourEndsByItself(t *testing.T) {
+	pid := startLeader(t)
+	guest, usual := Invite(pid), weightOf(pid)
+	defer guest.Leave()
+	for range 2 {
+		began := time.Now()
+		guest.Favour()
+		guest.Favour()
+		w := weightOf(pid)
+		if time.Since(began) < favourTime && (w.nice != max(usual.nice+favouredNice, -20) || w.group.own != usual.group.own+favouredNice) {
+			t.Errorf("it has nice %d in a group with %d", w.nice, w.group.own)
+		}
+		for ; w.nice != usual.nice || w.group.own != usual.group.own; w = weightOf(pid) {
+			if time.Sleep(groupPause); time.Since(began) > time.Minute {
+				t.Fatalf("it keeps nice %d in a group with %d", w.nice, w.group.own)
+			}
+		}
+	}
+}
+
+func TestAGroupWeighsAsMuchAsItsThreads(t *testing.T) {
+	pid := startLeader(t)
 	if groupLedBy(pid, pid+1) != nil {
 		t.Error("a process takes another's session for its own")
 	}

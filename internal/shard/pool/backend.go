@@ -182,6 +182,9 @@ func (b *Backend) Interrupt() { _ = syscall.Kill(b.pid, syscall.SIGINT) }
 // Roam lets the backend run on any processor until the next Send. Any goroutine may call it.
 func (b *Backend) Roam() { b.guest.Free() }
 
+// Favour gives the backend more of a crowded machine for a moment.
+func (b *Backend) Favour() { b.guest.Favour() }
+
 // QueueSync ends a pipeline.
 func (b *Backend) QueueSync() { b.out = pgwire.Append(b.out, 'S', nil) }
 

@@ -67,6 +67,9 @@ func (b *branch) work() {
 	if job.End == core.ReadOutcome {
 		b.readOutcome()
 	} else if result.Failure = b.getBackend(); result.Failure == nil {
+		if job.ChangesSchema { // all other DDL waits for it, and the users of its tables
+			b.backend.Favour()
+		}
 		started := time.Now() // or no read would seem quick while there is a queue, which only lanes can clear
 		watch := b.watchRead()
 		b.runPipeline()
