@@ -110,7 +110,9 @@ func (g Gone) apply(m *Member) {
 func (m *Member) suspects() bool { return m.role != Leader && m.now >= m.suspectAt }
 
 // beats reports whether this member sends on a timer. A content standby only answers its leader.
-func (m *Member) beats() bool { return m.size > 1 && (m.leader == ID{} || m.now >= m.suspectAt-doubtTime) }
+func (m *Member) beats() bool {
+	return m.size > 1 && (m.leader == ID{} || m.now >= m.suspectAt-doubtTime)
+}
 
 // state returns what this member tells everyone.
 func (m *Member) state() State {
