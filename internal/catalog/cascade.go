@@ -10,12 +10,24 @@ import (
 type Change struct {
 	Table uint32
 	Kinds Write
+	// Columns are those that an Update sets, or nil for any.
+	Columns []string
+}
+
+// Includes reports whether a write may itself make one of some changes.
+func (c *Catalog) Includes(write, change Change) bool {
+	r := c.relationByOID[write.Table]
+	if r == nil || !c.Roots(write.Table).Meets(c.Roots(change.Table)) {
+		return false
+	}
+	w := Written{Table: r, Kinds: write.Kinds, Columns: write.Columns}
+	return w.Fires()&change.Kinds&^Update != 0 || change.Kinds&Update != 0 && w.Sets(change.Columns)
 }
 
 // CascadeTo returns the OIDs of the keys by whose actions a shard first gets from one write to another. It is nil if there are none.
 func (c *Catalog) CascadeTo(from, to Change) []uint32 {
 	if r := c.relationByOID[from.Table]; r != nil && from.Table != to.Table {
-		for w := range c.Reaches(Written{Table: r, Kinds: from.Kinds}, Edge.OnShard) {
+		for w := range c.Reaches(Written{Table: r, Kinds: from.Kinds, Columns: from.Columns}, Edge.OnShard) {
 			if w.Table.OID == to.Table && w.Kinds&to.Kinds != 0 {
 				return w.Path
 			}
@@ -35,7 +47,7 @@ func (c *Catalog) mustCheckEarly(x *Crossing, all []*Crossing) bool {
 	acts := func(k ForeignKey) bool { return k.Acts(Delete) }
 	if x.OnDelete != "r" && (x.OnDelete != "a" || x.Deferrable) ||
 		!slices.ContainsFunc(child.ForeignKeys, func(k ForeignKey) bool { return acts(k) && child.CrossingOf(k.Name) == nil }) ||
-		c.CascadeTo(Change{parent.OID, Delete}, Change{child.OID, Delete}) == nil {
+		c.CascadeTo(Change{Table: parent.OID, Kinds: Delete}, Change{Table: child.OID, Kinds: Delete}) == nil {
 		return false
 	}
 	isRoot := !slices.ContainsFunc(parent.ForeignKeys, acts)

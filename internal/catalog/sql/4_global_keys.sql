@@ -34,7 +34,7 @@ BEGIN
 END $$;
 
 -- This is called in a trigger's condition, which PostgreSQL evaluates as the row changes, and with no right to this schema.
--- After the key's id, an update gives its row's place.
+-- After the key's id, an update gives its row's place. A foreign key has no value, and for an owner the step of package plan/exchange.
 CREATE FUNCTION pg_sluice.note(key text, change integer, value text, shard_key text, shown text, subject text[], updated boolean = false) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
@@ -51,7 +51,8 @@ BEGIN
     this_round := pg_sluice.open_round();
   END IF;
   INSERT INTO sluice.key_notes VALUES (own, this_round, NOT EXISTS (SELECT FROM sluice.key_notes WHERE xid = own AND round = this_round AND guards),
-    pg_sluice.moment(), left(key, 24), pg_sluice.digest(value), owner, change, left(shown, 8192), subject, nullif(substr(key, 25), ''));
+    pg_sluice.moment(), left(key, 24), pg_sluice.digest(value),
+    CASE WHEN value IS NULL THEN nullif(sluice.backend_setting('sluice.key_step', true), '')::bigint ELSE owner END, change, left(shown, 8192), subject, nullif(substr(key, 25), ''));
   RETURN false;
 END $$;
 

@@ -21,6 +21,8 @@ import (
 // keyWrites follows such a statement.
 type keyWrites struct {
 	checker globalkey.Checker
+	// target is the table that the statement's outermost query writes, if any.
+	target uint32
 	// shards may have notes.
 	shards []int
 	// noteless says that the statement changes no key, and only has to run by itself.
@@ -60,7 +62,7 @@ func (r *Run) newKeyWrites() *keyWrites {
 	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
 	w.checker.Written = w.takeShards
 	if q := r.query(); q != nil {
-		w.checker.Target = q.Target
+		w.target, w.checker.Targets = q.Target.Table, q.Targets
 	}
 	w.checker.Carrier = relocate.Carrier{Catalog: r.env.Catalog, Run: func(parts []txn.Statement) ([][]byte, error) {
 		w.acting = true

@@ -65,6 +65,7 @@ func (c *calling) takeNotes(early bool) error {
 	side.env.txn, side.env.depth = callingTxn{c.transaction, side}, r.env.depth+1
 	side.keyWrites = side.newKeyWrites()
 	side.keyWrites.shards, side.keyWrites.deferring = shards, r.keyWrites.deferring
+	side.keyWrites.target = r.keyWrites.target
 	side.keyWrites.checker.TakeOver(&r.keyWrites.checker)
 	if err := side.updateEntries(); err != nil {
 		return err
@@ -77,7 +78,7 @@ func (c *calling) takeNotes(early bool) error {
 // and q uses neither an entry nor a row that may yet be moved or acted on.
 func (c *calling) missesNotes(q *plan.Query) bool {
 	w, cat := c.run.keyWrites, c.run.env.Catalog
-	target := cat.RelationByOID(w.checker.Target.Table)
+	target := cat.RelationByOID(w.target)
 	if own := c.run.query(); target == nil || w.misplaced == nil && (!w.relocating || own == nil || own.WritesInWith) {
 		return false
 	}

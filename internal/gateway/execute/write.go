@@ -16,7 +16,11 @@ func (write) allowsCursor() bool { return false }
 
 func (w write) run(e *execution) error {
 	r := e.run
-	r.watchKeys()
+	checker := &r.watchKeys().checker
+	checker.Targets, checker.Stepped = nil, true
+	for _, step := range w.Steps {
+		checker.Targets = append(checker.Targets, step.Target)
+	}
 	x := newExchanges(e, w.Steps)
 	e.exchanges, r.env.txn = x, x
 	defer func() { e.exchanges, r.env.txn = nil, x.outer }()

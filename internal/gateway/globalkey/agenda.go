@@ -27,7 +27,7 @@ const (
 type task struct {
 	crossing *catalog.Crossing
 	event    event
-	// path has the keys whose actions have led to those rows, by their OIDs.
+	// path has the place of a write among the statement's own, and then the OIDs of the keys whose actions have led from it to those rows.
 	path []uint32
 	// wave orders the actions of one key, where a parent has changed more than once.
 	wave int
@@ -53,10 +53,10 @@ func subjectsOf(notes []note) (subjects []subject) {
 	return subjects
 }
 
-// byKey cuts notes into runs with one event of one key, in the order of those.
+// byKey cuts notes into runs with one event of one key and step, in the order of those.
 func byKey(notes []note) (runs [][]note) {
 	order := func(a, b note) int {
-		return cmp.Or(cmp.Compare(a.event/refers, b.event/refers), byAge(a.crossing, b.crossing), cmp.Compare(a.event, b.event))
+		return cmp.Or(cmp.Compare(a.event/refers, b.event/refers), byAge(a.crossing, b.crossing), cmp.Compare(a.event, b.event), cmp.Compare(a.step, b.step))
 	}
 	slices.SortStableFunc(notes, order)
 	for len(notes) > 0 {
@@ -121,7 +121,7 @@ func (a *agenda) add(notes []note, o *origin) {
 		a.waves++
 		for _, run := range byKey(wave) {
 			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: o.timed}
-			t.path = slices.Concat(o.path, a.Catalog.CascadeTo(o.write, t.cause()))
+			t.path, _ = a.pathOfCause(o, run[0].step, t.crossing.Deferrable && t.event >= lost, t.cause())
 			slices.SortStableFunc(t.notes, t.byRow)
 			a.tasks = append(a.tasks, a.byPath(t, o)...)
 		}
@@ -155,15 +155,18 @@ func (s subject) String() string { return asJSON([][]*string{s}) }
 
 // cause is the write that gives such an event.
 func (t *task) cause() catalog.Change {
-	switch t.event {
-	case deleted:
-		return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Delete}
-	case updated:
-		return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Update}
-	case refers:
-		return catalog.Change{Table: t.crossing.From.Table.OID, Kinds: catalog.Update}
+	x := t.crossing
+	if t.event == refers {
+		return catalog.Change{Table: x.From.Table.OID, Kinds: catalog.Insert | catalog.Update, Columns: x.Columns}
 	}
-	return catalog.Change{Table: t.crossing.To.Table.OID, Kinds: catalog.Delete | catalog.Update}
+	cause := catalog.Change{Table: x.To.Table.OID, Columns: x.ParentColumns}
+	if eventFor(x.OnDelete, deleted) == t.event {
+		cause.Kinds |= catalog.Delete
+	}
+	if eventFor(x.OnUpdate, updated) == t.event {
+		cause.Kinds |= catalog.Update
+	}
+	return cause
 }
 
 // byRow goes by the keys' values if the rows are on several shards. That is how they lie on one server if they were numbered as they came.
@@ -253,13 +256,12 @@ func (a *agenda) ahead(t, check *task) *task {
 
 // checksBefore reports whether PostgreSQL would check a key within shards that the action t sets off, before u takes its children.
 func (a *agenda) checksBefore(t, u *task) bool {
-	child, own := u.crossing.From.Table, origin{write: catalog.Change{Table: t.crossing.From.Table.OID, Kinds: catalog.Delete}}
-	own.path, own.cascades = append(slices.Clip(t.path), t.crossing.OID), map[uint32][]uint32{}
+	child, own := u.crossing.From.Table, actionOrigin(t, catalog.Delete)
 	return t.event == deleted && t.crossing.OnDelete == "c" && slices.ContainsFunc(child.ForeignKeys, func(k catalog.ForeignKey) bool {
 		if k.Acts(catalog.Delete) || k.Deferred || child.CrossingOf(k.Name) != nil {
 			return false
 		}
-		path, reached := a.pathTo(&own, k.Parent)
+		path, reached := a.pathTo(own, k.Parent)
 		return reached && cmp.Or(comparePaths(path, u.path), cmp.Compare(k.OID, u.crossing.OID)) < 0
 	})
 }
@@ -305,11 +307,11 @@ func (a *agenda) checkAll(t *task, notes []note) error {
 
 func (a *agenda) actOn(t *task, notes []note) error {
 	x, action, size, subjects := t.crossing, t.crossing.OnDelete, maxSubjects, subjectsOf(notes)
-	write := catalog.Change{Table: x.From.Table.OID, Kinds: catalog.Update}
+	kind := catalog.Update
 	if t.event == updated { // new values replace old ones all at once
 		action, size = x.OnUpdate, len(subjects)
 	} else if action == "c" {
-		write.Kinds = catalog.Delete
+		kind = catalog.Delete
 	}
 	for some := range slices.Chunk(subjects, size) {
 		if err := a.act(x, t.event, some); err != nil {
@@ -320,7 +322,7 @@ func (a *agenda) actOn(t *task, notes []note) error {
 		a.removals.noteAction(x, subjects, t.path)
 	}
 	if shards := a.Written(); len(shards) > 0 {
-		if err := a.collect(shards, write, append(slices.Clip(t.path), x.OID)); err != nil {
+		if err := a.collect(shards, actionOrigin(t, kind)); err != nil {
 			return err
 		}
 	}

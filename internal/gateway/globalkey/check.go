@@ -42,8 +42,10 @@ type Checker struct {
 	Plan func(sql string) (shardwire.Statement, error)
 	// Written returns the shards that actions have written on since it was last called.
 	Written func() []int
-	// Target, if known, is the table that the statement writes itself.
-	Target catalog.Change
+	// Targets, if known, are the statement's own writes, in PostgreSQL's order.
+	Targets []catalog.Change
+	// Stepped says that they are the steps of one write, and that shards have noted which of them changed each row.
+	Stepped bool
 	// Carrier is for the actions that change shard keys.
 	Carrier relocate.Carrier
 	// Strays, unless nil, reports whether a shard may have rows that a split has given to another.
@@ -91,7 +93,7 @@ type note struct {
 	// Value is set for a global key, and else crossing.
 	Value
 	crossing *catalog.Crossing
-	// owner is the hash of the row's shard key, as a bigint.
+	// owner is the hash of the row's shard key, as a bigint. For a foreign key, shards give the step in its place.
 	owner string
 	// shown is nil if the role may not see the value.
 	shown []byte
@@ -100,6 +102,8 @@ type note struct {
 	// turn orders the rows of its shard, among the notes of global keys or among those of foreign keys.
 	shard int
 	turn  int64
+	// step is the one that has changed the row of a foreign key, from 1 on; see Checker.Stepped.
+	step int
 	// child is set for a check that must count a deleted one.
 	child *removal
 }
@@ -124,17 +128,17 @@ type source struct {
 // Check deals with the notes on some shards and with all that they set off, or returns the violation of a key.
 func (c *Checker) Check(shards []int) error {
 	a := agenda{Checker: c}
-	if err := a.collect(shards, c.Target, nil); err != nil {
+	if err := a.collect(shards, c.statementOrigin()); err != nil {
 		return err
 	}
 	return a.run()
 }
 
-// collect takes the notes that a write has left. Path is that of its own rows' events; see task.
+// collect takes the notes that an origin has left.
 //
 // It goes event by event. Notes come in pages of 256 KiB, of which it holds one for each shard. Actions wait until the last
 // page has come: new values must replace old ones all at once, and the actions' triggers must not find the shards' cursors open.
-func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) error {
+func (a *agenda) collect(shards []int, o *origin) error {
 	sources := make([]source, len(shards))
 	for i, shard := range shards {
 		sources[i].shard = shard
@@ -142,7 +146,8 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 	a.sources = shards
 	var held, kept []note
 	var values handovers
-	o := a.removals.begin(write, path)
+	byAction := len(o.starts[0].path) > 1
+	a.removals.begin(o)
 	for len(sources) > 0 {
 		notes, left, err := a.take(sources)
 		if err != nil {
@@ -161,7 +166,7 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 			}
 			return true
 		})
-		if path == nil { // an action only repeats what its parents have done, and in no order of theirs
+		if !byAction { // an action only repeats what its parents have done, and in no order of theirs
 			if err := values.add(entries); err != nil {
 				return err
 			}
@@ -169,7 +174,7 @@ func (a *agenda) collect(shards []int, write catalog.Change, path []uint32) erro
 		if references, err = a.matchRemovals(references, o, len(a.tasks)+len(kept) > 0); err != nil {
 			return err
 		}
-		if references, err = a.admit(entries, references, path != nil || kept != nil); err != nil {
+		if references, err = a.admit(entries, references, byAction || kept != nil); err != nil {
 			return err
 		}
 		kept = append(kept, references...)
@@ -267,6 +272,9 @@ func (c *Checker) readPage(shard int, messages []byte) (page []note, more bool, 
 			return nil, false, errMalformed
 		}
 		n.event, n.shown, n.shard = event(number), bytes.Clone(row[4]), shard
+		if n.crossing != nil && c.Stepped {
+			n.step, _ = strconv.Atoi(n.owner) // NULL outside the steps
+		}
 		page = append(page, n)
 	}
 	return page, false, nil

@@ -7,7 +7,9 @@ import (
 )
 
 // TakeOver readies c to check the notes so far of another's statement, which goes on afterwards.
-func (c *Checker) TakeOver(from *Checker) { c.met, c.Target = from.met, from.Target }
+func (c *Checker) TakeOver(from *Checker) {
+	c.met, c.Targets, c.Stepped = from.met, from.Targets, from.Stepped
+}
 
 // Shelve returns the parts that set the notes of foreign keys aside on some shards, or bring them back. Shelves count from 1.
 func Shelve(shards []int, shelf int, back bool) (parts []txn.Statement) {

@@ -16,24 +16,11 @@ import (
 // A cascade within a shard runs with its write, and so may delete a child before a check across shards that PostgreSQL would run first.
 // The shard notes such a child. If its parent has gone too, and that check comes before the cascade, the child still counts there.
 
-// origin is a write whose notes are taken together.
-type origin struct {
-	write catalog.Change
-	// path is that of its own rows' events; see task.
-	path []uint32
-	// timed is that of its tasks.
-	timed bool
-	// cascades keeps what Catalog.CascadeTo gives for deletions.
-	cascades map[uint32][]uint32
-	// checks are for the deleted children of its parents, and have yet to become tasks.
-	checks []note
-}
-
 // moment is when a row was noted.
 type moment struct {
 	*origin
-	shard int
-	turn  int64
+	shard, step int
+	turn        int64
 }
 
 // beside reports whether the turns of two moments can be compared.
@@ -69,15 +56,13 @@ type removals struct {
 	missesParents, missesChildren, missesLinked bool
 }
 
-// begin returns the origin of the next write.
-func (g *removals) begin(write catalog.Change, path []uint32) *origin {
+// begin comes before an origin's notes.
+func (g *removals) begin(o *origin) {
 	if g.origins == nil {
 		g.parents, g.waiting, g.acted = map[uint64]moment{}, map[uint64][]*removal{}, map[uint64][]uint32{}
 		g.linked = map[uint64]*linkedRow{}
 	}
-	o := &origin{write: write, path: path, cascades: map[uint32][]uint32{}}
 	g.origins = append(g.origins, o)
-	return o
 }
 
 // parentSize is the bytes that are kept for a parent.
@@ -113,16 +98,6 @@ func (r deletedRow) values(names []string) (side catalog.KeySide, s subject) {
 	return side, s
 }
 
-// pathTo returns the path of the rows that a write and its shards' cascades delete from a table, if they reach it.
-func (a *agenda) pathTo(o *origin, table uint32) (path []uint32, reached bool) {
-	rest, known := o.cascades[table]
-	if !known {
-		rest = a.Catalog.CascadeTo(o.write, catalog.Change{Table: table, Kinds: catalog.Delete})
-		o.cascades[table] = rest
-	}
-	return slices.Concat(o.path, rest), rest != nil || table == o.write.Table
-}
-
 // matchRemovals takes the notes of removals out of some, and adds a check for each that still counts. Busy says that actions are to come.
 func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, error) {
 	g := &a.removals
@@ -143,7 +118,7 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		if g.size > MaxHeld && g.waiting[id] == nil {
 			g.missesParents = true
 		} else if _, known := g.parents[id]; !known {
-			g.parents[id], g.size = moment{o, n.shard, n.turn}, g.size+parentSize
+			g.parents[id], g.size = moment{o, n.shard, n.step, n.turn}, g.size+parentSize
 		}
 	}
 	for _, n := range notes {
@@ -203,7 +178,7 @@ func removalOf(n note, o *origin) (*removal, error) {
 	if err != nil || i < 0 || i >= len(noted.Cascades) {
 		return nil, errMalformed
 	}
-	return &removal{moment{o, n.shard, n.turn}, deletedRow{noted.Row, n.subject[1:]}, n.crossing, noted.Cascades[i]}, nil
+	return &removal{moment{o, n.shard, n.step, n.turn}, deletedRow{noted.Row, n.subject[1:]}, n.crossing, noted.Cascades[i]}, nil
 }
 
 // checkInTurn has the parent's check meet the child, unless the cascade comes first.
@@ -223,7 +198,7 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 		}
 	}
 	if first {
-		n := note{event: eventFor(x.OnDelete, deleted), crossing: x, subject: r.row[:len(x.Columns)], shard: parent.shard, turn: parent.turn, child: r}
+		n := note{event: eventFor(x.OnDelete, deleted), crossing: x, subject: r.row[:len(x.Columns)], shard: parent.shard, step: parent.step, turn: parent.turn, child: r}
 		parent.checks, a.size = append(parent.checks, n), a.size+n.size()
 	}
 }
@@ -232,6 +207,9 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey) int {
 	x := r.crossing.Declared
 	checked, reachesCheck := a.pathTo(parent.origin, x.Parent)
+	if parent.stepped {
+		checked, reachesCheck = a.pathOfCause(parent.origin, parent.step, x.Deferrable, catalog.Change{Table: x.Parent, Kinds: catalog.Delete})
+	}
 	if path, known := a.pathOfParent(r.deletedRow, r.crossing.ForeignKey, parent.origin); known {
 		checked = path
 	}
@@ -267,7 +245,7 @@ func (a *agenda) stillRefers(t *task, r *removal) bool {
 			continue
 		}
 		// The parent's events come before the check only if their path is no longer.
-		path, reached := a.pathFromAfar(r.deletedRow, k, len(t.path))
+		path, reached := a.pathFromAfar(r.deletedRow, k, len(t.path)-1)
 		_, whole := a.Catalog.Declared(r.Table, k)
 		if reached && (r.Table.CrossingOf(k.Name) != nil || cmp.Or(comparePaths(path, t.path), cmp.Compare(whole.OID, t.crossing.OID)) < 0) {
 			return false

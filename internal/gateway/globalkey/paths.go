@@ -17,6 +17,7 @@ const maxLinks = 64
 type linkedRow struct {
 	deletedRow
 	*origin
+	step             int
 	whole, byCascade bool
 	// ownPath is that of its events, if known. It has been sought only once.
 	ownPath       []uint32
@@ -30,7 +31,7 @@ func (g *removals) keepLinked(n note, o *origin) error {
 		return errMalformed
 	}
 	l := n.crossing.Links[i]
-	row := &linkedRow{deletedRow: deletedRow{l.Row, n.subject[2:]}, origin: o, whole: l.Whole, byCascade: n.subject[1] != nil}
+	row := &linkedRow{deletedRow: deletedRow{l.Row, n.subject[2:]}, origin: o, step: n.step, whole: l.Whole, byCascade: n.subject[1] != nil}
 	switch side, s := row.values(l.ParentColumns); {
 	case s == nil:
 	case g.linkedSize > MaxHeld:
@@ -62,7 +63,8 @@ func (a *agenda) pathOf(row *linkedRow, o *origin, links int) (path []uint32, kn
 	case row == nil || !row.whole || row.origin != o || a.removals.missesLinked || links == 0:
 		return nil, false
 	case !row.byCascade:
-		return o.path, a.Catalog.Roots(row.Table.OID).Meets(a.Catalog.Roots(o.write.Table))
+		path = a.ownPath(o, row.step, catalog.Change{Table: row.Table.OID, Kinds: catalog.Delete})
+		return path, path != nil
 	case row.sought:
 		return row.ownPath, row.known
 	}
@@ -71,7 +73,7 @@ func (a *agenda) pathOf(row *linkedRow, o *origin, links int) (path []uint32, kn
 		if !row.Table.CascadesWithin(k) {
 			continue
 		}
-		if start, ok := a.pathOf(a.parentOf(row.deletedRow, k), o, links-1); ok && len(start) < maxLinks {
+		if start, ok := a.pathOf(a.parentOf(row.deletedRow, k), o, links-1); ok && len(start) <= maxLinks {
 			path, known = a.shorter(path, known, start, row.Table, k), true
 		}
 	}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -28,6 +29,8 @@ type footprint struct {
 	source
 	// changed has all that may change, and carried those that a trigger, function or cascade changes.
 	changed, carried tableSet
+	// acted has those among the latter that the action of a foreign key changes.
+	acted tableSet
 	// used has what code and policies may read or write while the statement runs, and usedAfter what AFTER triggers may.
 	used, usedAfter tableSet
 	// transition says that a trigger of a distributed table has a transition table.
@@ -35,7 +38,7 @@ type footprint struct {
 }
 
 func (s source) newFootprint() *footprint {
-	return &footprint{source: s, changed: tableSet{}, carried: tableSet{}, used: tableSet{}, usedAfter: tableSet{}}
+	return &footprint{source: s, changed: tableSet{}, carried: tableSet{}, acted: tableSet{}, used: tableSet{}, usedAfter: tableSet{}}
 }
 
 // family returns a table with its partitions and heirs.
@@ -101,6 +104,33 @@ func (s source) written(target *scope.Source) catalog.Written {
 	return w
 }
 
+// change is written, for a query that may write nothing, and by OIDs.
+func (s source) change(q *scope.Query) catalog.Change {
+	if q.Target == nil || q.Target.Relation == nil {
+		return catalog.Change{}
+	}
+	w := s.written(q.Target)
+	return catalog.Change{Table: w.Table.OID, Kinds: w.Kinds, Columns: w.Columns}
+}
+
+// linked returns some tables with those that a foreign key joins to one of them.
+func (s source) linked(tables tableSet) tableSet {
+	linked := maps.Clone(tables)
+	for oid := range tables {
+		r := s.catalog.RelationByOID(oid)
+		if r == nil {
+			continue
+		}
+		for _, k := range r.ForeignKeys {
+			linked[k.Parent] = true
+		}
+		for _, e := range r.Referrers() {
+			linked[e.Child.OID] = true
+		}
+	}
+	return linked
+}
+
 // addInsert is addWrite for an insert.
 func (f *footprint) addInsert(r *catalog.Relation) {
 	f.addWrite(catalog.Written{Table: r, Kinds: catalog.Insert})
@@ -111,7 +141,7 @@ func (f *footprint) addWrite(start catalog.Written) {
 	for w := range f.catalog.Reaches(start, catalog.AnyKey) {
 		r := w.Table
 		if f.changed[r.OID] = true; w.Path != nil {
-			f.carried[r.OID] = true
+			f.carried[r.OID], f.acted[r.OID] = true, true
 		}
 		for _, t := range r.Triggers {
 			if t.On&w.Fires() == 0 {

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -132,16 +131,7 @@ func (b *builder) checkJoinable(step *physical.Step, bound *scope.Statement) err
 func (b *builder) meetsOtherWrites(mover *scope.Source) bool {
 	moved := b.newFootprint()
 	moved.addTable(mover)
-	linked := maps.Clone(moved.changed)
-	for oid := range moved.changed {
-		r := b.catalog.RelationByOID(oid)
-		for _, k := range r.ForeignKeys {
-			linked[k.Parent] = true
-		}
-		for _, e := range r.Referrers() {
-			linked[e.Child.OID] = true
-		}
-	}
+	linked := b.linked(moved.changed)
 	var writes int // the mover is among them
 	for _, q := range b.bound.Queries {
 		if other := b.newFootprint(); q.Target != nil {
@@ -162,6 +152,7 @@ func (b *builder) joinWrites() error {
 		if g, ok := b.stages[max(0, before+i)].(*physical.Gather); !ok || g.Step != step || step.Afresh {
 			return errUnfit
 		}
+		step.Rank = i + 1
 		if _, ok := step.Dispatch.(*physical.Narrow); ok { // a shard must know its steps when it begins
 			step.Dispatch = nil
 		}

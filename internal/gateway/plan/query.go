@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/exchange"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -151,12 +152,17 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.AsksPosition, q.Draw, q.recallsShared = a.reach.Position, a.loneDraw(), a.recallsShared
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {
-		q.Target = catalog.Change{Table: root.Target.Relation.OID, Kinds: writeKinds(root.Write)}
+		q.Target = a.change(root)
 		q.CodeFirst = a.runsCodeFirst(root)
 	}
 	for _, table := range a.bound.Tables {
 		if q.ChangesGlobalKeys && table == table.Query.Target && table.Relation != nil {
 			q.written = append(q.written, a.written(table))
+		}
+	}
+	if q.ChangesGlobalKeys && a.bound.Root != nil {
+		for _, write := range exchange.Writes(a.bound) {
+			q.Targets = append(q.Targets, a.change(write))
 		}
 	}
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })

@@ -421,7 +421,7 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 	}
 	b.exempt(step, bound, f.byLocks)
 	if b.oneWrite {
-		err = b.checkJoinable(step, bound)
+		step.Target, err = b.change(bound.Root), b.checkJoinable(step, bound)
 	} else {
 		err = b.noteSight(step, t)
 	}

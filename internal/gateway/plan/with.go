@@ -153,6 +153,10 @@ func (b *builder) isolate(bound *scope.Statement, write *scope.Query) error {
 	if rest.used.meets(own.changed) || own.used.meets(rest.changed) || own.usedAfter.meets(rest.changed) || own.carried.meets(rest.changed) {
 		return errEntangled
 	}
+	// Actions wait for all the writes, and take turns with their checks.
+	if b.linked(own.acted).meets(rest.changed) || b.linked(rest.acted).meets(own.changed) {
+		return errEntangled
+	}
 	for _, other := range bound.Tables {
 		if other.Query.Within(write) || other.Relation == nil || written == nil {
 			continue

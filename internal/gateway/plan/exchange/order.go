@@ -36,6 +36,30 @@ func LastWrite(bound *scope.Statement) *scope.CTE {
 	return nil
 }
 
+// Writes returns a statement's writes in that order.
+func Writes(bound *scope.Statement) (writes []*scope.Query) {
+	add := func(needed []*scope.CTE, user *scope.Query) {
+		for _, cte := range needed {
+			writes = appendWrite(writes, cte.Query)
+		}
+		writes = appendWrite(writes, user)
+	}
+	add(Needed(bound, nil), bound.Root)
+	for _, cte := range slices.Backward(bound.CTEs) {
+		if cte.Query.Target != nil {
+			add(Needed(bound, cte), cte.Query)
+		}
+	}
+	return writes
+}
+
+func appendWrite(writes []*scope.Query, q *scope.Query) []*scope.Query {
+	if q.Target == nil || slices.Contains(writes, q) {
+		return writes
+	}
+	return append(writes, q)
+}
+
 // usesBy returns the places at which one of those queries names others, in the order of the text.
 func usesBy(bound *scope.Statement, user *scope.CTE) (uses []*scope.Source) {
 	own := slices.DeleteFunc(slices.Clone(bound.CTEs), func(c *scope.CTE) bool { return c.Query.Parent != bound.Root })

@@ -46,8 +46,9 @@ func Statement(steps []*physical.Step) *physical.Step {
 		fmt.Fprintf(&sql, ", sluice_exchange_%d (inputs) AS MATERIALIZED (SELECT sluice.exchange(pg_catalog.count(*), %s, $%d) FROM sluice_step_%[1]d s)", i+1, rows, token)
 	}
 	// PostgreSQL runs a WITH query when its rows are first needed, and CASE needs them in order. No exchange gives NULL.
-	for i := range len(steps) + 1 {
-		fmt.Fprintf(&turns, " WHEN (TABLE sluice_exchange_%d) IS NULL THEN true", i)
+	// The notes of foreign keys tell by a setting which step has changed their rows.
+	for i, step := range append(slices.Clip(steps), new(physical.Step)) {
+		fmt.Fprintf(&turns, " WHEN (TABLE sluice_exchange_%d) IS NULL THEN true WHEN pg_catalog.set_config('sluice.key_step', '%d', true) IS NULL THEN true", i, step.Rank)
 	}
 	whole.SQL = sql.String() + " SELECT WHERE CASE" + turns.String() + " END"
 	return whole
