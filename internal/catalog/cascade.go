@@ -41,6 +41,38 @@ func (c *Catalog) AreLinked(a, b *Relation) bool {
 	return slices.Contains(c.below(a, Edge.OnShard), b) || slices.Contains(c.below(b, Edge.OnShard), a)
 }
 
+// cascading returns the OIDs of those keys that cascade deletions.
+func cascading(keys []*Crossing) map[uint32]bool {
+	oids := map[uint32]bool{}
+	for _, x := range keys {
+		if x.OnDelete == "c" {
+			oids[x.OID] = true
+		}
+	}
+	return oids
+}
+
+// followsCascade reports whether a shard would check a key of its own before one of some far cascades, which PostgreSQL runs first, has deleted its children.
+func (c *Catalog) followsCascade(child, parent *Relation, k ForeignKey, far map[uint32]bool) bool {
+	if k.Acts(Delete) || k.Deferred || k.Inherited || child.Partitioned || parent.Kind == Reference ||
+		child.CrossingOf(k.Name) != nil || crossingMisfit(child, parent, k) != "" {
+		return false
+	}
+	roots, _ := c.above(parent.OID, func(e Edge) bool { return e.OnDelete == "c" && e.OnShard() })
+	for _, root := range append(roots, parent.OID) {
+		checked := append(slices.Clip(c.CascadeTo(Change{Table: root, Kinds: Delete}, Change{Table: parent.OID, Kinds: Delete})), k.OID)
+		for w := range c.Reaches(Written{Table: c.relationByOID[root], Kinds: Delete}, AnyKey) {
+			if ComparePaths(w.Path, checked) > 0 {
+				break
+			}
+			if w.Table == child && w.Kinds&Delete != 0 && slices.ContainsFunc(w.Path, func(oid uint32) bool { return far[oid] }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // mustCheckEarly is false too if an action across shards may be the one to remove those children in time.
 func (c *Catalog) mustCheckEarly(x *Crossing, all []*Crossing) bool {
 	child, parent := x.From.Table, x.To.Table

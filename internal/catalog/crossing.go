@@ -13,7 +13,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shardkey"
 )
 
-// Crossing is a foreign key whose rows may be on other shards than their parents. Package globalkey enforces it.
+// Crossing is a foreign key whose rows may be on other shards than their parents, or whose check must wait for the cascade of such a key. Package globalkey enforces it.
 type Crossing struct {
 	ForeignKey
 	// ID changes with anything that its triggers depend on.
@@ -84,7 +84,7 @@ func (r *Relation) CrossingOf(name string) *Crossing {
 	return nil
 }
 
-// Crosses reports whether a foreign key is, or would be, a Crossing.
+// Crosses reports whether a foreign key is, or would be, a Crossing for where its rows are.
 func Crosses(child, parent *Relation, k ForeignKey) bool {
 	return !Colocated(child, parent, k) && crossingMisfit(child, parent, k) == ""
 }
@@ -127,17 +127,23 @@ func (c *Catalog) deriveCrossings() {
 		child.refers, child.referred, child.traced = nil, nil, false
 	}
 	var all []*Crossing
-	depths := map[*Relation]int{}
-	for _, child := range c.relations {
-		for _, k := range child.ForeignKeys {
-			parent := c.relationByOID[k.Parent]
-			if parent == nil || !Crosses(child, parent, k) {
-				continue
+	add := func(wanted func(child, parent *Relation, k ForeignKey) bool) {
+		for _, child := range c.relations {
+			for _, k := range child.ForeignKeys {
+				if parent := c.relationByOID[k.Parent]; parent != nil && wanted(child, parent, k) {
+					x := newCrossing(child, parent, k)
+					all, child.refers, parent.referred = append(all, x), append(child.refers, x), append(parent.referred, x)
+				}
 			}
-			x := newCrossing(child, parent, k)
-			x.Depth = c.depth(child, depths)
-			all, child.refers, parent.referred = append(all, x), append(child.refers, x), append(parent.referred, x)
 		}
+	}
+	add(Crosses)
+	if far := cascading(all); len(far) > 0 {
+		add(func(child, parent *Relation, k ForeignKey) bool { return c.followsCascade(child, parent, k, far) })
+	}
+	depths := map[*Relation]int{}
+	for _, x := range all {
+		x.Depth = c.depth(x.From.Table, depths)
 	}
 	c.crossings = map[string]*Crossing{}
 	for _, x := range c.deriveOvertaking(all) {
@@ -165,7 +171,7 @@ func (c *Catalog) depth(r *Relation, known map[*Relation]int) int {
 	}
 	known[r] = 0
 	for _, k := range r.ForeignKeys {
-		if parent := c.relationByOID[k.Parent]; parent != nil && parent != r && !Crosses(r, parent, k) {
+		if parent := c.relationByOID[k.Parent]; parent != nil && parent != r && r.CrossingOf(k.Name) == nil {
 			depth = max(depth, c.depth(parent, known)+1)
 		}
 	}

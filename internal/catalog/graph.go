@@ -52,6 +52,11 @@ type Written struct {
 	Path []uint32
 }
 
+// ComparePaths orders two as PostgreSQL's queue does.
+func ComparePaths(a, b []uint32) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b))
+}
+
 // Fires returns the kinds of trigger that the writes may fire. An update may move a row to another partition.
 func (w Written) Fires() Write {
 	if w.Kinds&Update != 0 && (w.Table.Partitioned || w.Table.Parent != 0) {

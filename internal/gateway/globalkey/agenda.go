@@ -193,14 +193,10 @@ func byValue(a, b subject) int {
 	})
 }
 
-func comparePaths(a, b []uint32) int {
-	return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b))
-}
-
 // compare orders note i of one task and the first of another as PostgreSQL's queue would.
 func (a *agenda) compare(t *task, i int, u *task) int {
 	x, y := t.crossing, u.crossing
-	order := cmp.Or(comparePaths(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
+	order := cmp.Or(catalog.ComparePaths(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
 	if order == 0 && a.turns < maxTurns && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
 		order = t.byRow(t.notes[i], u.notes[0])
 	}
@@ -262,7 +258,7 @@ func (a *agenda) checksBefore(t, u *task) bool {
 			return false
 		}
 		path, reached := a.pathTo(own, k.Parent)
-		return reached && cmp.Or(comparePaths(path, u.path), cmp.Compare(k.OID, u.crossing.OID)) < 0
+		return reached && cmp.Or(catalog.ComparePaths(path, u.path), cmp.Compare(k.OID, u.crossing.OID)) < 0
 	})
 }
 

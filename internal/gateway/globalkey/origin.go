@@ -65,7 +65,7 @@ func (a *agenda) ownPath(o *origin, step int, cause catalog.Change) []uint32 {
 func (a *agenda) cascadePath(o *origin, cause catalog.Change) (path []uint32) {
 	for _, s := range o.starts {
 		if rest := a.Catalog.CascadeTo(s.write, cause); rest != nil {
-			if whole := slices.Concat(s.path, rest); path == nil || comparePaths(whole, path) < 0 {
+			if whole := slices.Concat(s.path, rest); path == nil || catalog.ComparePaths(whole, path) < 0 {
 				path = whole
 			}
 		}

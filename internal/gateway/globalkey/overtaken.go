@@ -220,7 +220,7 @@ func (a *agenda) compareCascade(parent moment, r *removal, k catalog.ForeignKey)
 	if (!reachesCheck || !reachesCascade) && (k.Parent != x.Parent || r.origin != parent.origin) {
 		return 0
 	}
-	order := comparePaths(checked, cascaded)
+	order := catalog.ComparePaths(checked, cascaded)
 	if side, other := r.values(r.crossing.SameParent(k)); order == 0 && other != nil {
 		order = byValue(r.row[:len(other)], other)
 		if at := a.removals.parents[identify(x.OID, side, other)]; at.beside(parent) {
@@ -247,7 +247,7 @@ func (a *agenda) stillRefers(t *task, r *removal) bool {
 		// The parent's events come before the check only if their path is no longer.
 		path, reached := a.pathFromAfar(r.deletedRow, k, len(t.path)-1)
 		_, whole := a.Catalog.Declared(r.Table, k)
-		if reached && (r.Table.CrossingOf(k.Name) != nil || cmp.Or(comparePaths(path, t.path), cmp.Compare(whole.OID, t.crossing.OID)) < 0) {
+		if reached && (r.Table.CrossingOf(k.Name) != nil || cmp.Or(catalog.ComparePaths(path, t.path), cmp.Compare(whole.OID, t.crossing.OID)) < 0) {
 			return false
 		}
 	}

@@ -84,7 +84,7 @@ func (a *agenda) pathOf(row *linkedRow, o *origin, links int) (path []uint32, kn
 // shorter returns the earlier of a path, if that is known, and another that goes on by a key of r.
 func (a *agenda) shorter(path []uint32, known bool, start []uint32, r *catalog.Relation, k catalog.ForeignKey) []uint32 {
 	_, k = a.Catalog.Declared(r, k)
-	if other := append(slices.Clip(start), k.OID); !known || comparePaths(other, path) < 0 {
+	if other := append(slices.Clip(start), k.OID); !known || catalog.ComparePaths(other, path) < 0 {
 		return other
 	}
 	return path

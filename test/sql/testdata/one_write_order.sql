@@ -36,3 +36,17 @@ INSERT INTO games TABLE teams
 WITH w AS (DELETE FROM teams WHERE id < 5) DELETE FROM seasons WHERE id IN (SELECT id FROM games ORDER BY id LIMIT 4)
 error: WITH w AS (DELETE FROM seasons WHERE id < 9) DELETE FROM teams WHERE id IN (SELECT id FROM games ORDER BY id LIMIT 4)
 TABLE games
+
+-- A key within shards waits for the older cascade across them.
+CREATE TABLE people (id int PRIMARY KEY)
+CREATE TABLE notes (id int, author int REFERENCES people ON DELETE CASCADE, reader int REFERENCES people ON DELETE RESTRICT ON UPDATE CASCADE)
+sluice: SELECT create_distributed_table('people', 'id'), create_distributed_table('notes', 'reader')
+INSERT INTO people SELECT generate_series(1, 9)
+INSERT INTO notes VALUES (1, 1, 1), (2, 2, 2), (3, 3, 4), (5, 5, 6), (7, 7, 7)
+error: INSERT INTO notes VALUES (8, 8, 99)
+DELETE FROM people WHERE id IN (1, 2)
+error: DELETE FROM people WHERE id = 4
+UPDATE people SET id = 16 WHERE id = 6
+ALTER TABLE notes DROP CONSTRAINT notes_author_fkey
+error: DELETE FROM people WHERE id = 7
+TABLE notes
