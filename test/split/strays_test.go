@@ -321,3 +321,20 @@ func TestTheDeletionGoesBackToPagesThatHaveGotRows(t *testing.T) {
 	testcluster.Check(t, <-finished)
 	s.Want("101; 1; 1; 1", "SELECT count(*) FROM first; SELECT count(*) FROM first WHERE id IS NULL; SELECT count(*) FROM first WHERE id = ''; SELECT count(*) FROM first WHERE id = 'é  '")
 }
+
+func TestALockingJoinDoesNotWaitForTheDeletion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Splits: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE halls (id int PRIMARY KEY, open bool); CREATE TABLE seats (id int PRIMARY KEY, hall int)",
+		"SELECT create_distributed_table('halls', 'id'), create_distributed_table('seats', 'id')",
+		"INSERT INTO halls SELECT g, true FROM generate_series(1, 40) g; INSERT INTO seats SELECT g, 41 - g FROM generate_series(1, 40) g")
+	finish := c.SplitAndHold(t, 0)
+	s.RunEach("SET lock_timeout = '20s'", "UPDATE halls SET open = false WHERE id > 3", "DELETE FROM seats WHERE id < 38")
+	for _, from := range []string{"seats s JOIN halls h ON h.id = s.hall", "halls h JOIN seats s ON h.id = s.hall JOIN halls twin ON twin.id = h.id AND twin.open"} {
+		s.Want("40|1; 39|2; 38|3", "SELECT s.id, h.id FROM "+from+" ORDER BY h.id FOR UPDATE")
+	}
+	s.Want("1|40; 2|39; 3|38", "SELECT h.id, s.id FROM halls h LEFT JOIN seats s ON h.id = s.hall WHERE open ORDER BY h.id FOR UPDATE OF h")
+	s.Want("3|3", "SELECT count(*), count(h.xmin) FROM halls h LEFT JOIN seats s USING (id) WHERE open")
+	finish()
+}

@@ -175,12 +175,17 @@ func (s sifting) siftTable(table *scope.Source, name string) bool {
 		return restrictTarget(q.Write, owned)
 	case table.System == nil:
 		joinOn(table.Node, owned, name)
-	case q.Select != nil && slices.Contains(q.From, table): // a join would hide the system columns
+	case q.Select != nil && (slices.Contains(q.From, table) || !table.Padded() && !hasNamedJoin(q.Select)): // a further join would hide the system columns
 		q.Select.WhereClause = tree.And(owned, q.Select.WhereClause)
 	default:
 		return false
 	}
 	return true
+}
+
+// hasNamedJoin reports whether a join's alias may hide its tables' names from WHERE.
+func hasNamedJoin(s *pg.SelectStmt) bool {
+	return tree.Any(&pg.List{Items: s.FromClause}, func(n *pg.Node) bool { return n.GetJoinExpr().GetAlias() != nil })
 }
 
 // mayReadKey reports whether a role that may run the statement can also read a table's key.
