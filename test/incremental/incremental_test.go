@@ -3,6 +3,7 @@ package incremental_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,22 +21,12 @@ var (
 
 func TestDrawnDDL(t *testing.T) { run(t, *seed, *length) }
 
-// These five make 10,000 statements.
-
 //test:search
-func TestMuchDrawnDDL1(t *testing.T) { run(t, 1, 2000) }
-
-//test:search
-func TestMuchDrawnDDL2(t *testing.T) { run(t, 2, 2000) }
-
-//test:search
-func TestMuchDrawnDDL3(t *testing.T) { run(t, 3, 2000) }
-
-//test:search
-func TestMuchDrawnDDL4(t *testing.T) { run(t, 4, 2000) }
-
-//test:search
-func TestMuchDrawnDDL5(t *testing.T) { run(t, 5, 2000) }
+func TestTenThousandDrawnDDLStatements(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) { run(t, seed+1, 500) })
+	}
+}
 
 // scene has a client, and the superuser on each shard.
 type scene struct {
@@ -96,7 +87,7 @@ func run(t *testing.T, seed uint64, statements int) {
 			}
 		}
 	}
-	if idle := slices.DeleteFunc(slices.Clone(templates), func(text string) bool { return succeeded[slices.Index(templates, text)] }); statements >= 2000 && len(idle) > len(templates)/5 {
+	if idle := slices.DeleteFunc(slices.Clone(templates), func(text string) bool { return succeeded[slices.Index(templates, text)] }); statements >= 500 && len(idle) > len(templates)/5 {
 		t.Errorf("too many kinds of statement never succeeded:\n%s", strings.Join(idle, "\n"))
 	}
 }

@@ -125,7 +125,8 @@ func (s *suite) flags(dir string) []string {
 
 // divisible lists the long tests whose subtests do not depend on each other, and so may go into different batches.
 var divisible = map[string][]string{
-	"test/simulation": {"TestPlantedBugsAreCaught", "TestBugsPlantedInAdditionsAreCaught"},
-	"test/sql":        {"TestScripts"},
-	"test/verify":     {"TestEveryPlantedBugStillApplies"},
+	"test/incremental": {"TestTenThousandDrawnDDLStatements"},
+	"test/simulation":  {"TestPlantedBugsAreCaught", "TestBugsPlantedInAdditionsAreCaught"},
+	"test/sql":         {"TestScripts"},
+	"test/verify":      {"TestEveryPlantedBugStillApplies"},
 }
