@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -19,6 +20,19 @@ func (c *Catalog) Holders(name string) (keys []string) {
 	}
 	for key, o := range c.objects {
 		if strings.ContainsRune("rft", rune(key[0])) && spells(o.text, part) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+var arrayOfNames = regexp.MustCompile(`'::reg[a-z]+\[\]`)
+
+// LooseHolders returns the keys of those that have a constant of a type such as regclass[]. PostgreSQL
+// records no dependency for its elements, so any DDL may drop one, whose OID then stands in place of its name.
+func (c *Catalog) LooseHolders() (keys []string) {
+	for key, o := range c.objects {
+		if o.loose && strings.ContainsRune("rft", rune(key[0])) {
 			keys = append(keys, key)
 		}
 	}

@@ -37,6 +37,8 @@ type changes struct {
 type object struct {
 	text  []byte
 	value any
+	// loose is as in Catalog.LooseHolders.
+	loose bool
 }
 
 // edits has the new text of some objects by their keys, or nil for those that are dropped.
@@ -159,7 +161,7 @@ func (c *Catalog) edited(made edits, shards int) (*Catalog, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read object %s of the catalog: %w", key, err)
 		}
-		objects[key] = object{text, value}
+		objects[key] = object{text, value, arrayOfNames.Match(text)}
 	}
 	if follows {
 		if next := c.patched(objects, slices.Sorted(maps.Keys(made))); next != nil {

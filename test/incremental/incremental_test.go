@@ -189,3 +189,11 @@ func TestAGatewayFarBehindLearnsOfDrops(t *testing.T) {
 		t.Errorf("%d relations are left", got)
 	}
 }
+
+func TestADefaultOutlivesATableInItsArrayOfNames(t *testing.T) {
+	s := newScene(t)
+	s.client.RunEach("CREATE TABLE gone (k int)", "CREATE TABLE t (k int, a int DEFAULT cardinality('{gone}'::regclass[]))",
+		"SELECT create_distributed_table('t', 'a')", "DROP TABLE gone")
+	s.check(true)
+	s.client.Want("1", "INSERT INTO t (k) VALUES (1) RETURNING a")
+}

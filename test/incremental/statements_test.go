@@ -156,6 +156,15 @@ func (g generator) transaction() (statements []string, used []int) {
 		used = append(used, g.IntN(len(templates)))
 		return g.statements(templates[used[len(used)-1]])
 	}
+	// In a block TRUNCATE is a write, which leaves the catalog alone.
+	drawForBlock := func() []string {
+		for {
+			if drawn := draw(); !strings.HasPrefix(drawn[0], "TRUNCATE") {
+				return drawn
+			}
+			used = nil
+		}
+	}
 	switch g.IntN(12) {
 	case 0:
 		statements = slices.Concat([]string{"BEGIN"}, draw(), draw(), []string{"COMMIT"})
@@ -163,12 +172,12 @@ func (g generator) transaction() (statements []string, used []int) {
 		statements = slices.Concat([]string{"BEGIN", "SAVEPOINT s"}, draw(), []string{"ROLLBACK TO s"}, draw(), []string{"COMMIT"})
 	case 2:
 		var body string
-		for _, s := range draw() {
+		for _, s := range drawForBlock() {
 			body += fmt.Sprintf("EXECUTE $s$%s$s$; ", s)
 		}
 		statements = []string{"DO $b$ BEGIN " + body + "END $b$"}
 	case 3:
-		statements = []string{"DO $b$ BEGIN " + selects.ReplaceAllString(strings.Join(draw(), "; "), "${1}PERFORM") + "; END $b$"}
+		statements = []string{"DO $b$ BEGIN " + selects.ReplaceAllString(strings.Join(drawForBlock(), "; "), "${1}PERFORM") + "; END $b$"}
 	default:
 		statements = draw()
 	}

@@ -90,7 +90,7 @@ func (c *change) holders() (keys []string, known bool) {
 		}
 		statements = append(statements, parsed...)
 	}
-	known = true
+	keys, known = c.before.LooseHolders(), true
 	for _, s := range statements {
 		tree.Walk(s, func(n *pg.Node) bool {
 			more, ok := c.holdersOf(n)
