@@ -186,6 +186,10 @@ A fifth set of machines ran 9f3c9bc0, and then that with the gate's windows for 
 - **The longer epochs and the hurried hot rows show no gain here.** The cost of a statement and the wait for rows are what they were, and commits take a third longer. The hosts differ, so neither is a loss shown. A run with and without them on one set of machines would decide it.
 - What stands in the way is as before: busy machines with 16,000 backends, and the hottest sellers. Exports restarted 41 times, and the changes of primary were not counted.
 
+## Epochs, backends and additive balances on one set of machines
+
+Three questions are left that one machine cannot answer, since it has neither such round trips nor 16,000 backends. Do the longer epochs on a slow network pay? Would fewer backends do better? What do additive balances gain today? Hosts differ too much between sets, so all are asked of one set, in turn.
+
 ## Not explained, and not measured
 
 - In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
