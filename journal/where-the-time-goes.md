@@ -190,6 +190,24 @@ A fifth set of machines ran 9f3c9bc0, and then that with the gate's windows for 
 
 Three questions are left that one machine cannot answer, since it has neither such round trips nor 16,000 backends. Do the longer epochs on a slow network pay? Would fewer backends do better? What do additive balances gain today? Hosts differ too much between sets, so all are asked of one set, in turn.
 
+A sixth set ran 6ed58a5c at 150,000/s for 50 s each, in this order. The last three runs began on new backends. Every answer and invariant checked out.
+
+| | As it is | Additive | Additive, 96 backends | Additive, epochs as on a quick network | Additive again |
+| --- | --- | --- | --- | --- | --- |
+| Goodput | 113,400 | 123,400 | 106,100 | 119,400 | 111,400 |
+| Transactions refused, abandoned | 22%, 0.05% | 16%, none | 27%, 0.7% | 19%, 0.02% | 23%, 0.02% |
+| Time stolen from members, and from gateways, % | 16, 12 | 10, 11 | 11, 18 | 11, 10 | 15, 9 |
+| Members' time idle, % | 16 | 20 | 24 | 17 | 17 |
+| µs a statement | 668 | 606 | 678 | 648 | 686 |
+| Multi-shard wait for rows, ms | 124 | 1 | 35 | 30 | 24 |
+
+**The same settings gave 123,400 and 111,400, so the set decides nothing about goodput.** Goodput follows stolen time more closely than any setting. One or two members' machines lost about 60% in every run.
+
+- Additive balances take away most of the wait for rows. Single-shard transactions then wait 15 to 29 ms for other commits, in place of 5.
+- 96 backends did not help. That run had the most idle time, and the only large share of abandoned transactions, but also the worst gateways.
+- The longer epochs show no gain for the second time: the run without them lies between the two with them.
+- In the second run the quickest machine led 8 shards, idled least, and had a fifth of all waits. Machines with 3 had 3%. So relief from a slow machine can overfill a quick one.
+
 ## Not explained, and not measured
 
 - In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
