@@ -10,6 +10,8 @@ import (
 const (
 	// target is the queueing delay that keeps a shard busy without making it slow.
 	target = 10 * time.Millisecond
+	// tripTarget is the same for the mean of whole round trips, which wait for a processor in the gateway, the node and the backend.
+	tripTarget = 25 * time.Millisecond
 	// drift is how far the unloaded round trip may rise in an interval, so that a primary which has moved away is not blamed for long.
 	drift = 20 * time.Microsecond
 )
@@ -56,7 +58,7 @@ func (t *trips) end() (slow bool) {
 	} else {
 		t.unloaded += drift
 	}
-	return time.Duration(sum/count)-t.unloaded > target
+	return time.Duration(sum/count)-t.unloaded > tripTarget
 }
 
 // strains finds the typical level of an interval's reports, which come from all of a machine's shards.

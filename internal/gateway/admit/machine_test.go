@@ -77,6 +77,26 @@ func TestAStragglerNarrowsOnlyItsOwnWindow(t *testing.T) {
 	})
 }
 
+// Any useful load makes round trips wait for a few turns on a processor.
+func TestOnlyALongQueueForProcessorsNarrowsAMachinesWindow(t *testing.T) {
+	for wait, narrows := range map[time.Duration]bool{18 * time.Millisecond: false, 40 * time.Millisecond: true} {
+		simulate(t, 1, func(t *testing.T, w *world) {
+			var place Place
+			for range 200 {
+				w.gate.Enter(&place, 0, Holding)
+				for _, trip := range []time.Duration{time.Millisecond, time.Millisecond + 2*wait} {
+					w.gate.Report(0, Sample{Trip: trip, Strain: strain.Saturated})
+				}
+				w.sleep(5 * time.Millisecond)
+				place.Leave()
+			}
+			if congested := w.gate.machineOf(0).congested > 0; congested != narrows {
+				t.Errorf("with a mean wait of %v, congested is %v", wait, congested)
+			}
+		})
+	}
+}
+
 func TestAWaiterCanLeaveFromAnyQueue(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
 		s.gate.Locate(func(int) int { return 0 })
