@@ -39,7 +39,6 @@ func (n *node) watchPace(ctx context.Context) {
 		log := n.leadingLog()
 		if log == nil || len(n.elsewhere()) == 0 {
 			slow = slowness{}
-			n.service.NoteTrip(0)
 			continue
 		}
 		before := committed
@@ -49,7 +48,6 @@ func (n *node) watchPace(ctx context.Context) {
 		}
 		measured = alarm.Now()
 		own := n.pace(ctx)
-		n.service.NoteTrip(max(own.Network-own.Queueing, 0))
 		if !own.MaybeSlow() || crowdsItself() || log.IsCrowded() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue

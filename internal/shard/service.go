@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
@@ -22,7 +21,6 @@ type service interface {
 	Serve(context.Context, primary.Term) error
 	Stats() primary.Stats
 	Transactions() uint64
-	NoteTrip(time.Duration)
 	Hush() (resume func())
 	StopSorts(pids []int) bool
 	StopWriters(room.Verdict)

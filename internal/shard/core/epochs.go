@@ -23,8 +23,6 @@ var epochResource = waits.Resource{Kind: waits.Epoch}
 type epochs struct {
 	// length is the longest that a Patient Request waits for one, and brisk the longest that any other does.
 	length, brisk time.Duration
-	// slack is added to a hurriedEpoch.
-	slack time.Duration
 	// opened is when the last one began, and due when the next will, or zero.
 	opened, due time.Duration
 	// serial numbers them, and flying counts the last one's Jobs that have not ended.
@@ -38,9 +36,6 @@ type epochs struct {
 
 // Pace sets the length of an epoch, and of one for which only Patient Requests wait. With zeros, everything is flushed at once.
 func (c *Core) Pace(length, patient time.Duration) { c.epochs.brisk, c.epochs.length = length, patient }
-
-// Slacken lets pressed branches wait that much longer for an epoch.
-func (c *Core) Slacken(slack time.Duration) { c.epochs.slack = slack }
 
 func (c *Core) paced() bool { return c.epochs.length > 0 && c.branches >= epochCompany }
 
@@ -89,7 +84,7 @@ func (c *Core) pressed(b *Branch) bool {
 // hurry brings the next epoch forward, if anything waits for it.
 func (c *Core) hurry() {
 	if c.epochs.due != 0 {
-		c.planEpoch(min(c.epochs.brisk, hurriedEpoch+c.epochs.slack))
+		c.planEpoch(min(c.epochs.brisk, hurriedEpoch))
 	}
 }
 

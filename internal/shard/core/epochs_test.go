@@ -71,18 +71,6 @@ func TestARowThatOthersWaitForHurriesTheEpoch(t *testing.T) {
 	}
 }
 
-func TestSlackLengthensAHurriedEpoch(t *testing.T) {
-	r, request := busyRig(t), preparing
-	r.core.Slacken(hurriedEpoch)
-	request.Flags |= shardwire.Pressed
-	c := r.client().send(request, update(1))
-	for _, want := range []bool{false, true} {
-		if r.pass(hurriedEpoch); c.running != want {
-			t.Fatalf("the prepare runs: %v", c.running)
-		}
-	}
-}
-
 func TestALoneClientWaitsForNoEpoch(t *testing.T) {
 	r := newRig(t, 64)
 	r.core.Pace(epoch, epoch)

@@ -99,10 +99,9 @@ type Term struct {
 
 // Service answers the shard protocol, with NotPrimary between terms.
 type Service struct {
-	config   Config
-	serving  atomic.Pointer[term]
-	sampler  warmup.Sampler
-	distance distance
+	config  Config
+	serving atomic.Pointer[term]
+	sampler warmup.Sampler
 	// past sums the counts of earlier terms.
 	past atomic.Pointer[counts]
 }
@@ -154,7 +153,7 @@ func (ignore) Closed(error)              {}
 func (s *Service) Serve(ctx context.Context, number Term) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	t := &term{Term: number, config: &s.config, distance: &s.distance, ctx: ctx, end: end, began: time.Now()}
+	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now()}
 	if err := t.start(); err != nil {
 		return err
 	}
