@@ -57,7 +57,7 @@ Leaving it out, which is unsafe, saved 3.7, 7.4 and 7.2%: more than it used to, 
 
 ## On a slow network
 
-*This came into the product later, beside [patient clients' epochs](patience.md), and has not been measured on separate machines since. It now takes a node's trip to itself off the round trip, so that busy processors do not pass for a slow network.*
+*This was in the product for a while, beside [patient clients' epochs](patience.md), and was [taken out again](#why-it-was-taken-out).*
 
 On 64 shards of separate machines, four fifths busy, there were 16,300 epochs a second for 18,300 commits. They saved hardly a flush, in order to spare a few milliseconds of transactions that spent 70 on links.
 
@@ -80,3 +80,16 @@ On one machine such epochs would cost the main job its p99. So they grow only wi
 | Busy cores of the members' 112 | 82.4; 83.5 | 81.7; 82.2 |
 | Epochs a second | 14,700; 15,000 | 7,400; 7,200 |
 | Writes to disks a second | 94,000; 97,000 | 70,000; 70,000 |
+
+### Why it was taken out
+
+That gain was against epochs of about 6 ms. Patient clients have since had 10 ms, and hot rows cut any epoch short. [Three runs on one set of machines](where-the-time-goes.md#with-a-window-for-each-machine) then gave:
+
+| | With it | Without | With it |
+| --- | --- | --- | --- |
+| Time stolen from the members, % | 9.6 | 11.4 | 14.7 |
+| Epochs a second | 6,700 | 10,400 | 5,800 |
+| Flushes a second of a members' machine | 1,740 | 2,010 | 1,510 |
+| Goodput | 123,400 | 119,400 | 111,400 |
+
+So it did what it was built for, and a line through the outer runs gives 119,200 for the middle one. Behind 4 ms of the rig, with five shards in memory and 13 turns of 3 s each, a closed loop made 7,200 with it and 7,010 without, while the turns ranged from 5,800 to 8,900. It also let a contested row wait 10 ms for an epoch in place of 1. The code is [a patch](variants/epochs-by-distance.patch).

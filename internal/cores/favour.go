@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"os"
 	"sync"
 	"time"
 
@@ -33,22 +34,26 @@ func (g *Guest) Favour() {
 	if f.until = time.Now().Add(favourTime); had {
 		return
 	}
+	// This handle stays with the process, whose pid may soon be another's.
+	process, _ := os.FindProcess(g.pid) // it cannot fail on Linux
 	w := weightOf(g.pid)
 	w.shift(favouredNice)
 	go func() {
-		for f.follow(w) {
+		defer func() { _ = process.Release() }()
+		for f.follow(w, process) {
 			time.Sleep(groupPause)
 		}
 	}()
 }
 
 // follow reports whether there is more to do.
-func (f *favour) follow(w weight) bool {
+func (f *favour) follow(w weight, process *os.Process) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Now().Before(f.until) {
+	switch gone := process.Signal(unix.Signal(0)) != nil; {
+	case !gone && time.Now().Before(f.until):
 		w.shift(favouredNice)
-	} else if w.shift(0) {
+	case gone || w.shift(0):
 		f.until = time.Time{}
 	}
 	return !f.until.IsZero()

@@ -46,6 +46,17 @@ func TestAFavourEndsByItself(t *testing.T) {
 	}
 }
 
+func TestAFavourSparesWhoeverInheritsThePid(t *testing.T) {
+	heir, ended := weightOf(startLeader(t)), exec.Command("true")
+	if err := ended.Run(); err != nil {
+		t.Fatal(err)
+	}
+	f := favour{until: time.Now().Add(time.Hour)}
+	if goesOn, now := f.follow(heir, ended.Process), weightOf(heir.pid); goesOn || now.nice != heir.nice || now.group.own != heir.group.own {
+		t.Errorf("it goes on: %v; the heir has nice %d in a group with %d", goesOn, now.nice, now.group.own)
+	}
+}
+
 func TestAGroupWeighsAsMuchAsItsThreads(t *testing.T) {
 	pid := startLeader(t)
 	if groupLedBy(pid, pid+1) != nil {

@@ -15,6 +15,8 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [guard-switches](guard-switches.patch), with letters in the file that `SLUICE_XX` names; add f6c50e03, or it hangs | edfa4708 | [guard-turns](../guard-turns.md) |
 | [serial-key-drawn-apart](serial-key-drawn-apart.patch), which draws without the table's lock | c046b3f^ | [sequences](../sequences.md#a-serial-key-in-a-lone-insert) |
 | [far-epochs](far-epochs.patch), four variants in turn | ed59babb | [epochs](../epochs.md#on-a-slow-network) |
+| [epochs-by-distance](epochs-by-distance.patch) | The commit that adds it | [epochs](../epochs.md#on-a-slow-network) |
+| [full-size-turns](full-size-turns.patch), with words in `/tmp/turns` | The commit that adds it | None; see [machine-windows](../machine-windows.md) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
 | [open-loop-or-no-nests](open-loop-or-no-nests.patch), with `ALWAYS_OPEN=1` or `NO_NESTS=1` | 961b8715 | [where-the-time-goes](../where-the-time-goes.md) |
 | [commit-path-turns](commit-path-turns.patch), run by its `price.sh`; it loses commits in any crash | 961b8715 | [commit-path](../commit-path.md) |
