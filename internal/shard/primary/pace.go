@@ -14,7 +14,7 @@ const (
 
 // epochLengths returns those that suit a machine's idle share.
 func epochLengths(spare float64) (length, patient time.Duration) {
-	share := (roomy - spare) / (roomy - tight)
-	length = time.Duration(float64(longestEpoch) * min(max(share, 0), 1))
+	share := min(max((roomy-spare)/(roomy-tight), 0), 1)
+	length = time.Duration(float64(longestEpoch) * share)
 	return length, min(patientFactor*length, longestEpoch)
 }
