@@ -31,6 +31,20 @@ It does not work after autocommit, since the backend has gone. That needs the no
 
 A view that calls such a function for other shards' keys is taken apart, so that its calls can be handed to the gateway. In `FROM` a function stands in that returns the gateway's rows. An `INSERT` that an `INSTEAD OF` trigger does was refused only because the view's tables were counted as written.
 
+## What belongs to the session
+
+| Gap | Mechanism | Why so |
+| --- | --- | --- |
+| A session-level advisory lock within a query | It is planned as a function of shard 0 that writes, and a call stands in for it, which the session answers. | On each shard, a `LIMIT 1` would take four locks and return one row. Stored code stays refused, since its other locks are its backend's. |
+| `SCROLL` | The cursor streams, and keeps its rows and their offsets within the gateway's budget. | Fetching all at `DECLARE` would slow those that never go back. One that outgrows the budget still moves forward. |
+| `set_config` for several rows | The arguments of all rows are computed first. | It is refused if the query may read a setting that an earlier row sets. |
+
+## Keys and views
+
+`ON DELETE SET NULL` on a shard key was refused, though an action across shards could already move its rows. Such a key is now the gateway's. So is one from a reference table to a distributed one, without an action: each copy notes its rows, and a parent's children are sought on shard 0.
+
+A view that hides the shard key gets a column that stands for it, so that the write goes to all shards. A step that would print that column is refused, and during a split the write waits for the deletion.
+
 ## River and pg-boss
 
 Their own tests ran on three unreplicated shards of PostgreSQL 15, on three crowded cores, at `READ COMMITTED`. One call of `create_distributed_table` on the job table's `id` was added to each one's migrations. pg-boss's tests were also kept from creating a database, and given longer timeouts. The build had the changes above but for those to `lastval`, functions and views, and the first version of writes in `WITH`. Each suite ran once, and not on a plain PostgreSQL beside it.
@@ -47,7 +61,5 @@ The counts include the tests that only hold others. Next, run all three in full 
 
 | Gap | What it needs |
 | --- | --- |
-| Statement triggers that write, and transition tables | One firing after all shards have written, with their rows gathered. That belongs in the queue of what a write sets off. |
 | A trigger that sets the shard key; `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. Moving the row afterwards, as for `UPDATE`, would serve the first. |
-| `UPDATE` through a view that hides the key | A way to pass over a split's strays without naming the key. |
 | `CREATE ROLE` in a block | The block's other code could use `CREATEROLE` before Sluice has checked what it did. |

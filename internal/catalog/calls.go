@@ -57,7 +57,7 @@ func (c *Catalog) needsCalls(f *Function) bool {
 }
 
 func (c *Catalog) needsCallsAtHome(f *Function) bool {
-	if c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) || c.overtakesCheck(f, f.Footprint) {
+	if c.firesOnEachShard(f) && !f.repeatable() || c.isForcedToCall(f) || c.callsForEstimates(f) || f.Reach == Unknown || f.Calls && c.idSites(f, c.homeOf(f)) != nil || c.overtakesAction(f, f.Footprint) || c.overtakesCheck(f, f.Footprint) {
 		return true
 	}
 	return f.CallsSteadily && f.Volatility == Volatile || slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {
@@ -103,6 +103,7 @@ func (c *Catalog) homeOf(f *Function) home {
 		return tables != nil && !slices.ContainsFunc(tables, func(r *Relation) bool { return r.Kind != kind })
 	}
 	switch {
+	case c.firesOnEachShard(f):
 	case all(Distributed) && !slices.ContainsFunc(tables, func(r *Relation) bool { return c.firesElsewhere(r, f) }):
 		return home{rows: tables}
 	case all(Plain):
@@ -180,7 +181,7 @@ func (c *Catalog) staysAt(at home, f *Function, site *routine.Code) bool {
 		return false
 	case f.looksUpIDs && at.rows != nil && typing{c, site, f}.castsToObject():
 		return false
-	case c.readsOwnCopy(f, u.Footprint), site.Tables != nil && c.isForcedToCall(f):
+	case c.readsOwnCopy(f, u.Footprint), site.Tables != nil && (c.isForcedToCall(f) || c.lacksRows(f)), u.Absent != "" && c.firesOnEachShard(f):
 		return false
 	case u.Reach <= at.reach:
 		return true
@@ -217,6 +218,9 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 				u.unfit = "calls " + g.Name + ", which " + g.why
 			}
 		}
+	}
+	if f.chosen && c.firesOnEachShard(f) { // it asks whether to act
+		u.Add(callingEffects(f, Usage{}))
 	}
 	if f.awaited != "" {
 		u.Absent, u.Awaits = "", u.Awaits.with(f.awaited)
@@ -293,7 +297,8 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 	code := f.layout().With(routine.Calling{
 		Posted: posted, AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
-		OnCopies: slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
+		PerStatement: c.hasTrigger(f, (*Relation).asksToAct),
+		OnCopies:     slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})
 	if code.Text() == f.whole.Text() {
 		return f.wanted
@@ -384,7 +389,7 @@ type Cues struct{ Before, After, Turn Write }
 func (c *Catalog) CallsRowByRow(tables []uint32) bool {
 	return c.anyTrigger(tables, func(t Trigger) bool {
 		f := c.functionByOID[t.Function]
-		return f != nil && f.Calls && !t.Deferrable
+		return f != nil && f.Calls && t.Row && !t.Deferrable
 	})
 }
 
@@ -425,7 +430,7 @@ func (c *Catalog) partitionCues(r *Relation) Cues {
 
 func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
-		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || !r.Spread() && !r.actsBefore(t) || r.Partitioned {
+		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || r.asksToAct(t) || !r.Spread() && !r.actsBefore(t) || r.Partitioned {
 			continue
 		}
 		if cues.After |= t.On &^ Truncate; t.Before {

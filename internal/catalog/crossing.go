@@ -84,17 +84,27 @@ func (r *Relation) CrossingOf(name string) *Crossing {
 	return nil
 }
 
-// Crosses reports whether a foreign key is, or would be, a Crossing for where its rows are.
+// Crosses reports whether a foreign key is, or would be, a Crossing for where its rows are, or for where its action takes them.
 func Crosses(child, parent *Relation, k ForeignKey) bool {
-	return !Colocated(child, parent, k) && crossingMisfit(child, parent, k) == ""
+	return (!Colocated(child, parent, k) || clearsShardKey(child, parent, k)) && crossingMisfit(child, parent, k) == ""
+}
+
+// clearsShardKey reports whether a key between distributed tables may set its child's shard key to NULL.
+func clearsShardKey(child, parent *Relation, k ForeignKey) bool {
+	if child.Kind != Distributed || parent.Kind != Distributed || !slices.Contains(k.Columns, child.KeyColumn().Name) {
+		return false
+	}
+	return k.OnUpdate == "n" || k.OnDelete == "n" && (k.Sets == nil || slices.Contains(k.Sets, child.KeyColumn().Name))
 }
 
 // crossingMisfit says why a foreign key cannot be checked across shards, or returns "".
 func crossingMisfit(child, parent *Relation, k ForeignKey) string {
 	from, to := sideOf(child, k.Columns), sideOf(parent, k.ParentColumns)
 	switch {
-	case child.Kind == Reference:
-		return "a reference table can only refer to another"
+	case child.Kind == Reference && parent.Kind != Distributed:
+		return "a reference table can only refer to another, or to a distributed table"
+	case child.Kind == Reference && k.Acts(Delete|Update):
+		return "its action would change the copies of a reference table"
 	case parent.Partitioned || k.Inherited && child.Parent == 0:
 		return "the referenced table is partitioned"
 	case child.ForcesPolicies || parent.ForcesPolicies:

@@ -204,10 +204,10 @@ func (c *Catalog) checkTriggers(r *Relation) {
 				hint = "Use to_timestamp or to_date, or compute the value in the statement."
 			}
 			r.obstruct(Obstacle{On: t.On, Hint: hint, Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
-		} else if why := unfitTrigger(t, f); why != "" {
+		} else if why := unfitTrigger(r, t, f); why != "" {
 			r.obstruct(Obstacle{On: t.On, Hint: "Use an ordinary row-level trigger.", Reason: fmt.Sprintf("the function %s of trigger %s %s", f.Name, t.Name, why)})
-		} else if r.Kind == Distributed && !t.Row && !f.repeatable() {
-			r.obstruct(Obstacle{On: t.On, Hint: "Use a row-level trigger.", Reason: fmt.Sprintf("the statement-level trigger %s would fire once on each shard", t.Name)})
+		} else if r.Kind == Distributed && !t.Row {
+			c.checkStatementTrigger(r, t, f)
 		}
 	}
 	if r.Rules && c.dynamicReach() == Unknown {
@@ -216,14 +216,14 @@ func (c *Catalog) checkTriggers(r *Relation) {
 }
 
 // unfitTrigger says why f cannot be that of a deferrable trigger, or of one with transition tables. It returns "" if it can.
-func unfitTrigger(t Trigger, f *Function) string {
+func unfitTrigger(r *Relation, t Trigger, f *Function) string {
 	switch {
 	// Deferred triggers are fired by SET CONSTRAINTS, so those that they queue would fire at once. One that deferred them again would run inside COMMIT.
 	case t.Deferrable && (f.Defers || f.CallsDefer || f.SetsConstraints || f.AnyTable):
 		return "is deferrable, and may itself leave a trigger to the commit"
 	case t.Deferrable && f.Sets != nil:
 		return "is deferrable, and may change a setting"
-	case t.Transition && f.calls != nil:
+	case t.Transition && f.calls != nil && !r.asksToAct(t):
 		return "has a transition table, and uses rows of other shards"
 	}
 	return ""

@@ -29,6 +29,8 @@ var reasons = map[string]string{
 	"attend":                     "the node has orders only for a backend that it has sent there",
 	"admit_row":                  "it can only change the order of the triggers of the caller's own statement",
 	"is_further_copy":            "it reads only a table's placement, and can only have the caller's own trigger wait for its turn",
+	"transition_query":           "it gives only the names of a trigger's tables, which pg_trigger shows too",
+	"acts_elsewhere":             "it can only give the caller's own calls rows that it has, or fail its statement",
 	"enter_block":                "it can only have the gateway set or release a savepoint of the caller's",
 	"backend_nextval":            "it is nextval, which checks rights on the sequence",
 	"backend_setval":             "it is setval, likewise",

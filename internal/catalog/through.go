@@ -5,12 +5,15 @@ import (
 	"slices"
 )
 
+// HiddenKey names the column that stands for a shard key which a view leaves out. No SQL that a shard gets may have it.
+const HiddenKey = "sluice_hidden_key"
+
 // Through returns a distributed table as a write through a view of it sees it: with the view's name and columns. So the write is
 // planned as for the table, and PostgreSQL still applies the view's rights, conditions and check option. Shown has, for each
 // of the view's columns, the index of the table's that it is, or -1. Through returns nil if the write cannot be planned so.
 func (c *Catalog) Through(view, table *Relation, shown []int) *Relation {
 	key := slices.Index(shown, table.Key)
-	if key < 0 || view.Columns[key].Name != table.KeyColumn().Name || slices.Contains(shown[key+1:], table.Key) || view.Rules || len(view.Triggers) > 0 {
+	if key >= 0 && (view.Columns[key].Name != table.KeyColumn().Name || slices.Contains(shown[key+1:], table.Key)) || view.Rules || len(view.Triggers) > 0 {
 		return nil
 	}
 	r := *table
@@ -37,6 +40,12 @@ func (c *Catalog) Through(view, table *Relation, shown []int) *Relation {
 		if !slices.Contains(shown, i) && c.needsShardZero(table, column) {
 			stopInserts("the view leaves out %s, whose default needs shard 0", column.Name)
 		}
+	}
+	if key < 0 {
+		stopInserts("the view leaves out the shard key %s", table.KeyColumn().Name)
+		hidden := *table.KeyColumn()
+		hidden.Name, hidden.Generated, hidden.Default = HiddenKey, true, ""
+		r.Key, r.Columns = len(r.Columns), append(r.Columns, hidden)
 	}
 	return &r
 }

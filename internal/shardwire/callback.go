@@ -78,6 +78,8 @@ const (
 	CueAfter  Cue = "AFTER"
 	// CueCopy is at the start of a reference table's trigger that calls.
 	CueCopy Cue = "COPY"
+	// CueStatement is at the start of a statement-level trigger. A Reply's Passes is 1 if it is to act, and else 0.
+	CueStatement Cue = "STATEMENT"
 	// CueExchange is between two steps of one statement. The rows and the tag that come with it are those of the first.
 	// A Reply's Passes is 0 if what follows needs cues. That is the next step if it has Inputs, and else the statement's end.
 	CueExchange Cue = "EXCHANGE"
@@ -93,6 +95,8 @@ type Callback struct {
 	Ended bool `json:",omitempty"`
 	Cue   Cue  `json:",omitempty"`
 	Call
+	// Firing comes with CueStatement. With an empty Call it tells of a trigger that fires on this shard alone.
+	Firing *Firing `json:",omitempty"`
 	// Batch, for CueDeferred, is the Times.Batch in which the trigger was queued.
 	Batch int64 `json:",omitempty"`
 	// Row, for CueBefore, is how many of an insert's rows came before this one. Queued counts those that have queued AFTER triggers.
@@ -104,6 +108,18 @@ type Callback struct {
 	Entered int64 `json:",omitempty"`
 	// Noted says that the shard has notes of keys, and Written that the statement has come to its AFTER triggers.
 	Noted, Written bool `json:",omitempty"`
+}
+
+// Firing is a statement-level trigger that has begun on a shard.
+type Firing struct {
+	Schema, Table, Trigger string
+	// Event tells apart those of one trigger in one statement.
+	Event  string
+	Before bool
+	// Depth is the Triggers of its calls.
+	Depth int
+	// Rows has its transition tables by their names, each as the text of an array.
+	Rows map[string]string
 }
 
 // Call is a statement that code wants run.

@@ -26,7 +26,7 @@ func TestSetConfigWithComputedArguments(t *testing.T) {
 
 	s.Fails("42883", "SELECT set_config('yard.a', 1 + 1, false)")
 	s.Fails("22012", "SELECT set_config('yard.a', 'lost', false), set_config('yard.b', (1 / 0)::text, false)")
-	s.Fails("0A000", "SELECT set_config('yard.a', name, false) FROM owners")
+	s.Fails("0A000", "SELECT set_config('yard.a', current_setting('yard.a') || name, false) FROM owners")
 	s.Want("x", "SHOW yard.a")
 }
 

@@ -220,7 +220,8 @@ func TestKeysThatNoShardCanEnforce(t *testing.T) {
 		"INSERT INTO a SELECT generate_series(1, 9)", "INSERT INTO plain SELECT generate_series(1, 9)")
 	s.refuses("CREATE UNIQUE INDEX ON a (multirange(span)) INCLUDE (k)", "CREATE UNIQUE INDEX ON a ((k::oid))",
 		"ALTER TABLE a ADD EXCLUDE USING gist (k WITH <>, span WITH &&)",
-		"ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET NULL", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES plain")
+		"ALTER TABLE b ADD FOREIGN KEY (k) REFERENCES a ON DELETE SET DEFAULT", "ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES a ON DELETE CASCADE",
+		"ALTER TABLE r ADD FOREIGN KEY (a) REFERENCES plain")
 }
 
 func TestSequences(t *testing.T) {
@@ -268,7 +269,7 @@ func TestFunctionsAndTriggers(t *testing.T) {
 		"CREATE FUNCTION shift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.k = 1; RETURN NEW; END $$",
 		"CREATE TRIGGER shift BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION shift()", "ALTER TABLE audit ALTER k TYPE bigint")
 	s.refuses("UPDATE account SET balance = 0", "INSERT INTO audit SELECT generate_series(1, 10)",
-		"CREATE TRIGGER whole AFTER DELETE ON account EXECUTE FUNCTION log()")
+		"CREATE TRIGGER whole AFTER TRUNCATE ON account EXECUTE FUNCTION log()")
 	s.placed("audit", "k", 10)
 
 	s.RunEach("DROP TRIGGER shift ON audit", "CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (26 - NEW.k); RETURN NEW; END $$",

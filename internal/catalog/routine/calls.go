@@ -56,6 +56,8 @@ type Calling struct {
 	Steady bool
 	// OnCopies says that it is a trigger of a reference table, which must act only once.
 	OnCopies bool
+	// PerStatement says that it is a statement-level trigger, which must act on only one of its statement's shards.
+	PerStatement bool
 	// Settings are those, besides the search path, that may not be the session's when it calls.
 	Settings []string
 	// fixed, unless nil, has names and values in turn, which stand in for all those.
@@ -88,6 +90,11 @@ func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 	return l.variant(applied(l.code.body, edits), further)
 }
 
+// askToAct uses catalog/sql/6_statement_triggers.sql.
+const askToAct = "IF pg_catalog.texteq(tg_level, 'STATEMENT') THEN DECLARE sluice_rows pg_catalog.json; BEGIN " +
+	"EXECUTE sluice.transition_query(tg_relid, tg_name) INTO sluice_rows; " +
+	"IF sluice.acts_elsewhere(tg_relid, tg_name, tg_op, sluice_rows) THEN RETURN NULL; END IF; END; END IF; "
+
 // With returns the code with its calls. Each line keeps its number.
 func (l *Layout) With(how Calling) *Code {
 	var edits []edit
@@ -95,6 +102,9 @@ func (l *Layout) With(how Calling) *Code {
 	if len(how.Announced) > 0 {
 		list := sqltext.Literal("{" + strings.Join(how.Announced, ",") + "}")
 		first += "IF pg_catalog.set_config('sluice.carried', " + list + ", true) IS NULL THEN END IF; "
+	}
+	if how.PerStatement {
+		first = askToAct + first
 	}
 	if how.OnCopies {
 		first = "IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; " + first

@@ -79,6 +79,9 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part = slices.IndexFunc(stops, calling); part >= 0 {
 		return part, 0
 	}
+	if part = slices.IndexFunc(stops, needNotWait); part >= 0 {
+		return part, 0
+	}
 	if part = slices.IndexFunc(stops, func(c *shardwire.Callback) bool { return c.Cue == shardwire.CueStart }); part >= 0 {
 		return part, 0
 	}
@@ -96,6 +99,9 @@ func (o *Order) Next(stops []*shardwire.Callback, last int) (part int, passes in
 	if part = o.waitingCopy(stops); part >= 0 {
 		o.copies[part]++
 		return part, inStep
+	}
+	if part = slices.IndexFunc(stops, isAtStatement); part >= 0 {
+		return part, 0
 	}
 	return earliestDeferred(stops)
 }

@@ -55,7 +55,18 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
 	env := r.env.forCaller(call)
+	if f := c.firings[triggerDepth{c.parts[i].Shard, call.Triggers}]; f != nil && len(f.Rows) > 0 {
+		given, err := calls.WithTransitions(env.Catalog, env.callersPath(), *call, f)
+		if call = &given; err != nil {
+			return "", err
+		}
+	}
 	s, q, err := r.x.calledStatement(env, call)
+	if s.Plan != nil && s.Plan.IsFar() { // the other locks of stored code are its backend's
+		if lock, ok := s.Plan.Statement.(*plan.AdvisoryLock); ok {
+			return c.serveLock(env, call, lock)
+		}
+	}
 	if err == nil {
 		err = cmp.Or(c.check(call, q), c.handOverNotes(i, q))
 	}
@@ -93,8 +104,11 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 			q, ok = s.Plan.Statement.(*plan.Query)
 		}
 	}
-	if !ok || q.Sets != nil || q.SetsConstraints || q.Command == "SET CONSTRAINTS" || q.Command == "COPY" {
-		return s, nil, sqlerr.Unsupported("Send it from the client.", "stored code that uses other shards cannot run this statement: %.80s", call.SQL)
+	if explain, explains := s.Plan.Statement.(*plan.Explain); explains && !explain.Analyze {
+		q, ok = &plan.Query{Command: "EXPLAIN"}, true
+	}
+	if !ok || q.Sets != nil || q.LocksForSession || q.SetsConstraints || q.Command == "SET CONSTRAINTS" || q.Command == "COPY" {
+		return s, nil, errNotCallable(call)
 	}
 	values := make([][]byte, len(call.Values))
 	for n, oid := range call.Types {
@@ -121,6 +135,10 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 	}
 	s.Bind = pgwire.AppendFormats(pgwire.AppendValues(pgwire.AppendFormats(nil, nil), values), nil)
 	return s, q, nil
+}
+
+func errNotCallable(call *shardwire.Call) error {
+	return sqlerr.Unsupported("Send it from the client.", "stored code that uses other shards cannot run this statement: %.80s", call.SQL)
 }
 
 // check refuses what would not see, or do, what it would on one PostgreSQL.

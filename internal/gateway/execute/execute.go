@@ -122,6 +122,8 @@ type Host interface {
 	Stage() *boundary.Queue
 	// View returns the rows of one of the gateway's views, as a JSON array of objects.
 	View(name string) ([]byte, error)
+	// AdvisoryLock takes or releases a session-level lock amid a statement, whose shards env can ask. It may also return a warning.
+	AdvisoryLock(env *Env, call *plan.AdvisoryLock, key []int64) (done bool, warning []byte, err error)
 	BackendPID() uint32
 	Setting(name string) string
 	// Session returns shardwire.Times.Session.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/calls"
 	"github.com/sluicedb/sluice/internal/gateway/globalkey"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/relocate"
@@ -33,6 +34,8 @@ type keyWrites struct {
 	acting bool
 	// byCode has the tables that its calls may have written.
 	byCode shardwire.Tables
+	// firings are those of its statement-level triggers.
+	firings *calls.Firings
 	// callFailed says that the statement's error is that of a call, and so of no step of its own.
 	callFailed bool
 	// midway says that the statement has steps left, which need its snapshot.
@@ -60,7 +63,7 @@ func (r *Run) watchKeys() *keyWrites {
 
 func (r *Run) newKeyWrites() *keyWrites {
 	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
-	w.checker.Written = w.takeShards
+	w.checker.Written, w.firings = w.takeShards, new(calls.Firings)
 	if q := r.query(); q != nil {
 		w.target, w.checker.Targets = q.Target.Table, q.Targets
 	}

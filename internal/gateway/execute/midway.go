@@ -65,7 +65,7 @@ func (c *calling) takeNotes(early bool) error {
 	side.env.txn, side.env.depth = callingTxn{c.transaction, side}, r.env.depth+1
 	side.keyWrites = side.newKeyWrites()
 	side.keyWrites.shards, side.keyWrites.deferring = shards, r.keyWrites.deferring
-	side.keyWrites.target = r.keyWrites.target
+	side.keyWrites.target, side.keyWrites.firings = r.keyWrites.target, r.keyWrites.firings
 	side.keyWrites.checker.TakeOver(&r.keyWrites.checker)
 	if err := side.updateEntries(); err != nil {
 		return err

@@ -21,6 +21,9 @@ import (
 // farMark ends the statement of such a call, which must not be handed on again.
 const farMark = " /*sluice far*/"
 
+// IsFar reports whether a Plan is that of such a call.
+func (p *Plan) IsFar() bool { return strings.HasSuffix(p.SQL, farMark) }
+
 // farRefusal has the Plan that may overcome a refusal.
 type farRefusal struct {
 	error
@@ -63,7 +66,7 @@ func (q *Query) tryFar(refusal error) error {
 	return farRefusal{refusal, p}
 }
 
-// farFunctions returns all that a node may call, if one of them stays with its key.
+// farFunctions returns all that a node may call, if one of them stays with its key, or is for a session's lock.
 func (s source) farFunctions(n *pg.Node) []*catalog.Function {
 	call := n.GetFuncCall()
 	if call == nil {
@@ -71,7 +74,7 @@ func (s source) farFunctions(n *pg.Node) []*catalog.Function {
 	}
 	schema, name := tree.Name(call.Funcname)
 	candidates := s.catalog.Candidates(s.path, schema, name, len(call.Args))
-	if !slices.ContainsFunc(candidates, func(f *catalog.Function) bool { return f.Reach == catalog.OneKey }) {
+	if !isSessionLock(n) && !slices.ContainsFunc(candidates, func(f *catalog.Function) bool { return f.Reach == catalog.OneKey }) {
 		return nil
 	}
 	return candidates
@@ -95,7 +98,8 @@ func (a *analysis) canCallFar() bool {
 		inDefault := func(c catalog.Column) bool { return c.Default != "" && tree.Any(a.defaultExpr(&c), isFar) }
 		return t.Relation != nil && t == t.Query.Target && (t.Relation.Through != nil || t.Relation.Kind == catalog.View || slices.ContainsFunc(t.Relation.Columns, inDefault))
 	}
-	if a.node.GetCallStmt() != nil || slices.ContainsFunc(a.bound.Tables, collated) || slices.ContainsFunc(a.bound.Tables, hidesUse) {
+	takesText := tree.Any(a.node, func(n *pg.Node) bool { return isFar(n) && !isSessionLock(n) })
+	if a.node.GetCallStmt() != nil || takesText && slices.ContainsFunc(a.bound.Tables, collated) || slices.ContainsFunc(a.bound.Tables, hidesUse) {
 		return false
 	}
 	inFrom := map[*pg.Node]bool{}
@@ -103,7 +107,7 @@ func (a *analysis) canCallFar() bool {
 		functions := a.farFunctions(n)
 		if call := loneFunction(n); isFar(call) {
 			inFrom[call] = true
-			return !a.canCallForRows(a.farFunctions(call))
+			return isSessionLock(call) || !a.canCallForRows(a.farFunctions(call))
 		}
 		unfit := func(f *catalog.Function) bool {
 			result := a.catalog.TypeByOID(a.catalog.BaseType(f.Result))
@@ -113,7 +117,7 @@ func (a *analysis) canCallFar() bool {
 			return f.Declared || f.KeyArgument == 0 || a.catalog.KeyRow(f) != nil || slices.ContainsFunc(n.GetFuncCall().Args, tree.IsStar) ||
 				f.Aggregate || f.Sets != nil || f.SetsConstraints || !alike || !inFrom[n] && (f.ReturnsSet || !acts && (!scalar || f.ReturnsVoid()))
 		}
-		return slices.ContainsFunc(functions, unfit) || n.GetCollateClause() != nil || n.GetRangeFunction() != nil && tree.Any(n, isFar)
+		return !isSessionLock(n) && slices.ContainsFunc(functions, unfit) || takesText && n.GetCollateClause() != nil || n.GetRangeFunction() != nil && tree.Any(n, isFar)
 	})
 }
 
@@ -166,6 +170,9 @@ func (a *analysis) farArguments(call *pg.Node, query func(*pg.Node) *pg.SelectSt
 func (a *analysis) callFar(n *pg.Node) error {
 	if n.GetRangeFunction() != nil {
 		return a.callForRows(n)
+	}
+	if isSessionLock(n) {
+		return a.callForLock(n)
 	}
 	f := a.farFunctions(n)[0]
 	arguments, values, err := a.farArguments(n, func(far *pg.Node) *pg.SelectStmt { return tree.Query([]*pg.Node{tree.Target("", far)}) })

@@ -33,7 +33,7 @@ type footprint struct {
 	acted tableSet
 	// used has what code and policies may read or write while the statement runs, and usedAfter what AFTER triggers may.
 	used, usedAfter tableSet
-	// transition says that a trigger of a distributed table has a transition table.
+	// transition says that a row-level trigger of a distributed table has a transition table.
 	transition bool
 }
 
@@ -147,7 +147,7 @@ func (f *footprint) addWrite(start catalog.Written) {
 			if t.On&w.Fires() == 0 {
 				continue
 			}
-			f.transition = f.transition || t.Transition && r.Kind == catalog.Distributed
+			f.transition = f.transition || t.Transition && t.Row && r.Kind == catalog.Distributed
 			if t.Before {
 				f.addFunction(f.used, t.Function)
 			} else {

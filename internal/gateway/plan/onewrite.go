@@ -120,6 +120,8 @@ func (b *builder) checkJoinable(step *physical.Step, bound *scope.Statement) err
 		return sqlerr.Unsupported(hintTwoStatements, "across shards, a MERGE cannot share tables with a write in WITH before PostgreSQL %d", mergeInWith)
 	case copies && b.part(bound, nil).reach.Code: // the copies are compared before its triggers would fire
 		return sqlerr.Unsupported(hintTwoStatements, "a write to the reference table %s that runs stored code cannot share tables with a write in WITH", q.Target.Relation.Name)
+	case q.Target.Relation != nil && b.catalog.ActsFirst(b.written(q.Target)) && slices.ContainsFunc(b.steps, func(s *physical.Step) bool { return b.changing[s] }):
+		return sqlerr.Unsupported(hintTwoStatements, "across shards, the BEFORE statement trigger of %s would fire after another write in WITH", q.Target.Relation.Name)
 	case step.Relocates && b.meetsOtherWrites(q.Target): // its rows arrive only after the statement
 		return sqlerr.Unsupported("Change the shard key in a statement of its own.",
 			"rows of %s cannot move to other shards in a statement that also writes that table, or one that a foreign key links with it", q.Target.Relation.Name)

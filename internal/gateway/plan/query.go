@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -83,9 +84,10 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 			return nil, err
 		}
 	}
-	if a.rewritten = a.rewritten || s.callsFar; s.callsFar && !a.canCallFar() {
+	a.callsFar = a.callsFar || tree.Any(node, isSessionLock) && a.canCallFar()
+	if a.rewritten = a.rewritten || a.callsFar; a.callsFar && !a.canCallFar() {
 		return nil, errKeyedCall
-	} else if s.callsFar {
+	} else if a.callsFar {
 		a.exposeFarCalls()
 	}
 	t := a.traits(node)
@@ -190,7 +192,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		q.Lookup = a.lookup()
 	}
 	q.Turn, q.Split, q.writesIdentity = a.turn(), a.split(q.Whole), a.writesIdentity()
-	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root)) {
+	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root) || q.Split.Skips && a.catalog.ActsOnce(q.Reached)) {
 		q.Split = nil
 	}
 	if !a.modifies && locksRows(a.bound.Root) {
@@ -204,10 +206,10 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
-	if a.setsConstraintsMidway() || s.callsFar {
+	if a.setsConstraintsMidway() || a.callsFar {
 		q.Split = nil
 	}
-	q.SetsConstraints = a.reach.SetsConstraints
+	q.SetsConstraints, q.LocksForSession = a.reach.SetsConstraints, a.callsFar && tree.Any(node, isSessionLock)
 	q.Access.Waits |= shardwire.If(a.reach.SetsConstraints, shardwire.Settles)
 	if q.SetsConstraints && len(a.reach.footprint) == 0 {
 		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
@@ -347,6 +349,9 @@ func (a *analysis) step(node *pg.Node) (_ *physical.Step, err error) {
 	sql, err := tree.Print(node)
 	if err != nil {
 		return nil, err
+	}
+	if strings.Contains(sql, catalog.HiddenKey) {
+		return nil, sqlerr.Unsupported("Write to the table itself.", "across shards, this write needs the shard key that its view leaves out")
 	}
 	t := newTemplate(a.unabridge(sql), a.arg)
 	var b statementBuilder

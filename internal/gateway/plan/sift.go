@@ -190,6 +190,9 @@ func hasNamedJoin(s *pg.SelectStmt) bool {
 
 // mayReadKey reports whether a role that may run the statement can also read a table's key.
 func mayReadKey(table *scope.Source) bool {
+	if table.Relation.KeyColumn().Name == catalog.HiddenKey {
+		return false
+	}
 	if r := table.Relation; r.ColumnGrants || r.Through != nil && r.Through.ColumnGrants {
 		return table.Key().Used
 	}

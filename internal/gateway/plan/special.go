@@ -126,7 +126,7 @@ func (s source) checkCall(n *pg.Node) error {
 	case name == "set_config", gatewayFunction(n) != "" && !signalsSession(n), s.changesSchema(n):
 		_, name = tree.Name(n.GetFuncCall().Funcname)
 		return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "%s cannot be part of a larger statement", name)
-	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_"):
+	case strings.Contains(name, "_advisory_") && !strings.Contains(name, "_xact_") && (!s.callsFar || !isSessionLock(n)):
 		return sqlerr.Unsupported("Call it in a SELECT of its own, or use pg_advisory_xact_lock.", "%s cannot be part of a larger statement", name)
 	case name == "setseed":
 		return sqlerr.Unsupported("Derive values from a hash, such as hashint8(id).", "setseed is not supported, because sessions share backends")

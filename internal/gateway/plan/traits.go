@@ -123,6 +123,8 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 	for _, f := range s.catalog.Candidates(s.path, schema, name, len(call.Args)) {
 		if s.callsFar && f.Reach == catalog.OneKey {
 			f = s.catalog.AsCall(f)
+		} else if s.callsFar && isSessionLock(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) {
+			f = s.asCalledLock(f)
 		}
 		s.addFunction(t, f)
 		if f.Reach == catalog.OneKey {

@@ -122,11 +122,11 @@ func (b *builder) readBehindView(n *pg.Node) error {
 	if r == nil || r.Kind == catalog.View {
 		return nil
 	}
-	if r.RowSecurity {
-		return sqlerr.Unsupported("Query the table itself, or confine the statement to one shard key.",
+	reader := slices.IndexFunc(b.views, func(v scope.View) bool { return v.Relation.Owner != "" && slices.Contains(v.Relation.Reads, r.OID) })
+	if r.RowSecurity && reader >= 0 { // the policies would be those of the view's owner
+		return sqlerr.Unsupported("Give the view security_invoker, query the table itself, or confine the statement to one shard key.",
 			"a view of %s cannot be taken apart across shards, because the table has row security", r.Name)
 	}
-	reader := slices.IndexFunc(b.views, func(v scope.View) bool { return v.Relation.Owner != "" && slices.Contains(v.Relation.Reads, r.OID) })
 	used := make([]bool, len(r.Columns))
 	plainly := true
 	for _, table := range b.bound.Tables {

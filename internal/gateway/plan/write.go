@@ -59,7 +59,7 @@ func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated 
 		a.effect = shardwire.RunsCode
 	}
 	if r.Kind == catalog.View && !r.InsertsByTrigger(kinds) && a.catalog.Analyze("DELETE FROM "+r.QualifiedName()).Reach == catalog.Unknown && !a.catalog.OnlyActionsLeave(r, kinds) {
-		return sqlerr.Unsupported("Write to the table itself, or to a view of one distributed table that shows its shard key.",
+		return sqlerr.Unsupported("Write to the table itself, or to a view of one distributed table.",
 			"cannot write through the view %s, whose rows are on several shards", r.Name)
 	}
 	if r.Kind == catalog.View && kinds&catalog.Insert != 0 {

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -184,20 +185,32 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 		return nil, err
 	}
 	s.monitor.showQuery(p.statement.text) // and not that of the key
+	done, warning, err := s.callLock(&s.env, a, lock)
+	if warning != nil {
+		err = s.result(warning)
+	}
+	return done, err
+}
+
+// AdvisoryLock implements execute.Host.
+func (h host) AdvisoryLock(env *execute.Env, a *plan.AdvisoryLock, key []int64) (bool, []byte, error) {
+	return h.callLock(env, a, advisory.NewLock(key, a.Shared))
+}
+
+func (s *session) callLock(env *execute.Env, a *plan.AdvisoryLock, lock advisory.Lock) (done bool, warning []byte, err error) {
 	s.needLocks()
 	if !a.Unlock {
-		got, err := s.lock(lock, !a.Try)
-		if !got && err == nil {
-			err = s.checkOwnLock(lock)
+		if done, err = s.lock(lock, !a.Try); !done && err == nil {
+			err = s.checkOwnLock(env, lock)
 		}
-		return got, err
+		return done, nil, err
 	}
 	if s.unlock(func(linger bool) bool { return s.locks.Unlock(lock, linger) }) {
-		return true, nil
+		return true, nil, nil
 	}
 	mode := "ExclusiveLock"
 	if a.Shared {
 		mode = "ShareLock"
 	}
-	return false, s.warn("01000", "you don't own a lock of type "+mode)
+	return false, appendReport(nil, 'N', "WARNING", sqlerr.New("01000", "you don't own a lock of type %s", mode)), nil
 }

@@ -43,6 +43,9 @@ func (s *session) declare(from *portal, d *plan.Declare) error {
 		return err
 	}
 	cursor := &portal{name: d.Name, statement: st, text: from.text, bind: from.bind, hold: d.Hold}
+	if q, ok := st.plan.Statement.(*plan.Query); ok {
+		cursor.scrolls = d.Scroll && q.Locking == 0
+	}
 	var formats pgwire.Formats
 	if d.Binary {
 		formats = allBinary
@@ -125,9 +128,9 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	if err != nil {
 		return err
 	}
-	skip, want, err := cursor.rows.span(f)
-	if err != nil {
-		return err
+	skip, want, forward := cursor.rows.span(f)
+	if !forward && cursor.rows.back == nil {
+		return sqlerr.Unsupported("Declare it SCROLL.", "this cursor can only move forward")
 	}
 	formats := from.formats
 	if simple || f.Move {
@@ -150,7 +153,9 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	s.work.sending = layout{cursor.statement, formats}
 	var n int64
 	err = s.watchPortal(cursor, func() (err error) {
-		if _, err = cursor.rows.take(skip, discard); err == nil {
+		if !forward {
+			n, err = s.scroll(cursor, f, formats, sink)
+		} else if _, err = cursor.rows.take(skip, discard); err == nil {
 			n, err = s.take(cursor, want, formats, sink)
 		}
 		return err
@@ -188,23 +193,23 @@ func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 	return nil
 }
 
-// span returns how many rows a FETCH passes over, and how many it then takes.
-func (r *rows) span(f *plan.Fetch) (skip, want int64, err error) {
+// span returns how many rows a FETCH passes over, and how many it then takes, if it only moves forward.
+func (r *rows) span(f *plan.Fetch) (skip, want int64, forward bool) {
 	direction, count := f.Direction, f.Count
 	if direction == plan.Backward {
 		direction, count = plan.Forward, -count
 	}
 	switch {
 	case count == 0 && (r.taken == 0 || r.drained && direction != plan.Absolute):
-		return 0, 0, nil
+		return 0, 0, true
 	case count > 0 && direction == plan.Forward:
-		return 0, count, nil
+		return 0, count, true
 	case count > 0 && direction == plan.Relative:
-		return count - 1, 1, nil
+		return count - 1, 1, true
 	case count > r.taken && direction == plan.Absolute:
-		return count - r.taken - 1, 1, nil
+		return count - r.taken - 1, 1, true
 	}
-	return 0, 0, sqlerr.Unsupported("Keep the rows in the application, or declare the cursor again.", "a cursor can only move forward")
+	return 0, 0, false
 }
 
 // closeCursor runs CLOSE. An empty name closes all but the running portal.

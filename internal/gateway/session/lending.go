@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
+	"github.com/sluicedb/sluice/internal/gateway/execute"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/pgwire"
@@ -63,12 +64,12 @@ func (s *session) returnLocks(n int) {
 }
 
 // checkOwnLock follows a try that has failed. PostgreSQL would have granted a lock that only the session's transaction holds.
-func (s *session) checkOwnLock(lock advisory.Lock) error {
+func (s *session) checkOwnLock(env *execute.Env, lock advisory.Lock) error {
 	if !s.started() || !s.txn.Reached(0) {
 		return nil
 	}
 	s.join(s.level())
-	messages, err := s.env.Ask(0, shardwire.Statement{
+	messages, err := env.Ask(0, shardwire.Statement{
 		SQL:     fmt.Sprintf("SELECT sluice.holds_alone(ARRAY[%s]::pg_catalog.int8[], %t)", lock.Key, lock.Shared),
 		Options: shardwire.Once, Effect: shardwire.RunsCode, Access: shardwire.Access{Proof: shardwire.Proved, Care: shardwire.Traceless, Code: shardwire.NoCode},
 	})

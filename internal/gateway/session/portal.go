@@ -32,6 +32,8 @@ type portal struct {
 	whole bool
 	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
 	hold, held bool
+	// scrolls is SCROLL.
+	scrolls bool
 	// heldOutdated is the refusal of rows that were outdated when its transaction ended.
 	heldOutdated error
 	// overwritten, unless zero, is the number of the transaction's first write that has outdated its rows.
@@ -180,6 +182,9 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 	}
 	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current
 	p.rows = rows{run: s.server.executor.Start(&s.env, []execute.Statement{work}, thenCommit)}
+	if p.scrolls {
+		p.rows.back = &scrollback{rows: s.newStore(), ends: s.newStore()}
+	}
 	err := p.rows.run.Err()
 	if err == nil && !p.rows.run.Want(0) {
 		err = p.rows.fill()

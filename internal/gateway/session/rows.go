@@ -25,6 +25,8 @@ type rows struct {
 	// taken counts the rows so far, and drained says that a take has met the end.
 	taken   int64
 	drained bool
+	// back is set for a cursor that can scroll.
+	back *scrollback
 }
 
 func (r *rows) isOpen() bool { return len(r.pending) > 0 || r.run != nil || r.store != nil }
@@ -63,6 +65,7 @@ func (r *rows) take(want int64, sink func([]byte) error) (n int64, err error) {
 				continue
 			case 'D':
 				n++
+				r.back.keep(r.taken+n, r.pending[size:][:pgwire.Size(r.pending[size:])])
 			}
 			size += pgwire.Size(r.pending[size:])
 		}
@@ -135,7 +138,7 @@ func (s *session) storeArrived() error {
 // freeStores frees the buffers that only a replay could have needed.
 func (s *session) freeStores() {
 	s.stores = slices.DeleteFunc(s.stores, func(q *boundary.Queue) bool {
-		if slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.store == q }) {
+		if slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.store == q || p.rows.back.uses(q) }) {
 			return false
 		}
 		q.Truncate(0)

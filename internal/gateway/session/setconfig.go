@@ -24,31 +24,59 @@ type configArguments [3]*string
 
 // setConfig runs a SELECT of calls of set_config, and returns its rows.
 func (s *session) setConfig(p *portal, config *plan.SetConfig) ([][]any, error) {
-	var row []any
+	var rows [][]any
 	for _, call := range config.Calls {
-		args, err := s.configArguments(p, call)
-		if err != nil || args == nil {
+		list, err := s.configArguments(p, call)
+		if err != nil || list == nil {
 			return nil, err
 		}
-		value, err := s.callSetConfig(args)
-		if err != nil {
+		if err := s.checkConfigRows(p, config, call, list); err != nil {
 			return nil, err
 		}
-		row = append(row, value)
+		for i, args := range list {
+			value, err := s.callSetConfig(args)
+			if err != nil {
+				return nil, err
+			}
+			if i == len(rows) {
+				rows = append(rows, nil)
+			}
+			rows[i] = append(rows[i], value)
+		}
 	}
-	return [][]any{row}, nil
+	return rows, nil
 }
 
-// configArguments evaluates a call's arguments. It returns nil if its query has no row.
-func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *configArguments, err error) {
-	args = new(configArguments)
+// checkConfigRows refuses the arguments of several rows if PostgreSQL, which computes each after the call for the last, could get others.
+func (s *session) checkConfigRows(p *portal, config *plan.SetConfig, call plan.SetConfigCall, list []*configArguments) error {
+	if len(list) == 1 {
+		return nil
+	}
+	st, err := s.newStatement(call.Query, "", p.statement.params, nil)
+	if err != nil {
+		return err
+	}
+	q, ok := st.plan.Statement.(*plan.Query)
+	isRead := func(args *configArguments) bool {
+		name := strings.ToLower(*cmp.Or(args[0], new("")))
+		return q.Basis.Settings.Has(name) || q.Basis.Role && (name == "role" || name == "session_authorization")
+	}
+	if !ok || len(config.Calls) > 1 || q.Modifies || slices.ContainsFunc(list[:len(list)-1], isRead) {
+		return sqlerr.Unsupported("Call it once for each setting.", "set_config cannot be called for several rows that may depend on those settings")
+	}
+	return nil
+}
+
+// configArguments evaluates a call's arguments, for each row of its query.
+func (s *session) configArguments(p *portal, call plan.SetConfigCall) (list []*configArguments, err error) {
 	if call.Query == "" && !p.needsCast(call) {
+		args := new(configArguments)
 		for i, v := range [...]physical.Value{call.Name, call.Value, call.Local} {
 			if args[i], err = p.argument(v); err != nil {
 				return nil, err
 			}
 		}
-		return args, nil
+		return append(list, args), nil
 	}
 	bound, err := frontend.DecodeArguments(p.bind)
 	if err != nil {
@@ -66,18 +94,16 @@ func (s *session) configArguments(p *portal, call plan.SetConfigCall) (args *con
 		return nil, withoutPosition(err)
 	}
 	rows, err := pgwire.Rows(messages)
-	switch {
-	case err != nil || len(rows) == 0:
-		return nil, err
-	case len(rows) > 1:
-		return nil, sqlerr.Unsupported("Call it once for each setting.", "set_config cannot be called for several rows")
-	}
-	for i, value := range rows[0] {
-		if value != nil {
-			args[i] = new(string(value))
+	for _, row := range rows {
+		args := new(configArguments)
+		for i, value := range row {
+			if value != nil {
+				args[i] = new(string(value))
+			}
 		}
+		list = append(list, args)
 	}
-	return args, nil
+	return list, err
 }
 
 // needsCast reports whether a call's casts do more than turn text into text.

@@ -21,6 +21,7 @@ type report struct {
 		shardwire.Call
 		Cue    shardwire.Cue
 		Batch  int64
+		Firing *shardwire.Firing
 		Packed struct {
 			Text   string
 			Binary []byte
@@ -202,6 +203,7 @@ func (l *Line) called(r *report) (err error) {
 		return nil
 	}
 	c, tag := r.callback(), "CALL"
+	c.Firing = r.Body.Firing
 	if c.Cue, c.Batch, c.Call = r.Body.Cue, r.Body.Batch, call; c.Cue == shardwire.CueExchange {
 		if l.out, err = appendRows(l.out, &r.Body.outcome, nil); err != nil {
 			return l.abandon(err)

@@ -269,8 +269,8 @@ sluice: SELECT value FROM sluice.stats s WHERE name = 'refused' ORDER BY 1
 sluice: SELECT k, sluice.transaction_id(), pg_backend_pid() FROM a
 sluice: EXPLAIN SELECT x, count(*) FROM a GROUP BY x
 sluice: EXPLAIN (ANALYZE, COSTS off) SELECT * FROM a WHERE k = 1
-refused: SELECT pg_advisory_lock(1), 2
-refused: SELECT set_config('work_mem', s, false) FROM a
+refused: SELECT pg_advisory_unlock_all(), 2
+refused: SELECT set_config('work_mem', current_setting('work_mem'), false) FROM a
 refused: SELECT ctid FROM a
 refused: PREPARE TRANSACTION 'x'
 refused: COPY a TO '/dev/null'

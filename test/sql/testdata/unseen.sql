@@ -48,7 +48,7 @@ SELECT count(*) FROM (SELECT (k::bigint).sum FROM un_t) s
 refused: SELECT (v + 1).max FROM un_t
 refused: SELECT (v).abs.max FROM un_t
 refused: SELECT g.max FROM un_t, generate_series(1, k) g
-refused: SELECT (42::bigint).pg_advisory_lock
+SELECT (42::bigint).pg_try_advisory_lock, (42::bigint).pg_advisory_unlock
 refused: SELECT (0.5 + 0::float8).setseed
 CREATE FUNCTION un_all(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM un_t'
 CREATE FUNCTION un_selects(x int) RETURNS bigint LANGUAGE sql AS 'SELECT (x).un_all'

@@ -42,7 +42,7 @@ CREATE VIEW bare AS SELECT author, title FROM post
 CREATE SEQUENCE scores
 CREATE FUNCTION next_score() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('scores') $$
 ALTER TABLE post ALTER score SET DEFAULT next_score()
-refused: DELETE FROM keyless
+undone: DELETE FROM keyless
 refused: DELETE FROM unbanned
 refused: INSERT INTO bare VALUES (1, 'q')
 

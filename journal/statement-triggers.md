@@ -1,0 +1,23 @@
+# How does a statement's trigger act once?
+
+A statement comes to several shards, and PostgreSQL fires its triggers on each. So one that did more than notify or raise was refused, and with it all transition tables. Audit schemes and counters use both.
+
+| Option | Verdict |
+| --- | --- |
+| Silence the trigger on the shards, and have the gateway fire it afterwards by a write of no rows | That write needs the same rights, columns and policies, and fires the `BEFORE` triggers again. It would also be one more part that decides what follows a write. |
+| Fire it on the shard that ends last | No shard knows that it is the last, and none has the others' rows. |
+| **Let the function begin by asking** | Chosen. It is one more cue among the turns that row triggers take already. |
+
+A `BEFORE` trigger acts on the shard that asks first. For an `AFTER` trigger each shard hands over its transition tables and waits. When all have come, one goes on and the others return at once. `calls.Firings` decides that, without I/O.
+
+**Transition tables.** A shard cannot be given more rows in its own. So each statement of the function that names a table is a call, and the gateway puts a `WITH` query in front of it, with the rows as a parameter. That serves `EXECUTE` too. The alternative was to rewrite the body around a variable, which cannot reach `EXECUTE`, and would need a body for each table that shares the function.
+
+**What is checked as it runs.** The design needs all of a statement's parts in one batch. Inserts in pieces or in runs already kept away from tables with such triggers. Rather than prove that for all plans, the gateway remembers which triggers have acted, and refuses the statement if one comes again, or if shards wait at different ones.
+
+**A wrong guess.** A statement within stored code that is no call runs on one shard, so its trigger just acts. The function tells that by the users' functions on its stack. But PostgreSQL prints SQL functions without their schemas, so the two that run a key's action passed for users', and a cascade across shards fired the trigger four times. The script found it.
+
+**A difference that is refused.** PostgreSQL fires the main query's `BEFORE` trigger ahead of the write in `WITH` that feeds it. The steps of one write come the other way round.
+
+**Not built.** `TRUNCATE` runs as DDL, which serves no calls. A trigger may list it, as audit triggers do, and the `TRUNCATE` itself is then refused.
+
+The cost is two round trips for each shard, and has not been timed. These triggers give a table no cues for its rows.
