@@ -98,6 +98,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [one-write](one-write.md) | How do writes in `WITH` share tables across shards? |
 | | [posts](posts.md) | What does an audit trigger cost for many rows? |
+| | [statement-triggers](statement-triggers.md) | How does a statement's trigger act once? |
 | | [what-a-write-sets-off](what-a-write-sets-off.md) | Who knows what follows a write, and how few round trips does that take? |
 | | [calling-back](calling-back.md) | How do triggers and functions use other shards? |
 | | [crossing-keys](crossing-keys.md) | How is a foreign key enforced when its rows are on other shards? |

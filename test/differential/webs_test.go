@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,6 +13,8 @@ import (
 // Row n of a table refers only to rows n of others, so that no answer depends on the order of the rows.
 
 const webTables, webRows = 5, 8
+
+var webSteps = flag.Int("web-steps", 40, "writes to each web; making one takes as long as a few hundred")
 
 type web struct {
 	*generator
@@ -64,7 +67,7 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 	}
 	contents = append(contents, "SELECT -1, id, 0, 0, 0, 0, 0 FROM marks", "SELECT -2, k, id, op, count(*), 0, 0 FROM trail GROUP BY k, id, op")
 	check := statement{sql: strings.Join(contents, " UNION ALL ")}
-	for step := range 40 {
+	for step := range *webSteps {
 		write := statement{sql: w.write(), extended: w.chance(50)}
 		if step%20 < webTables {
 			write.sql = w.fill(step % 20)
