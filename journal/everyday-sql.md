@@ -62,4 +62,4 @@ The counts include the tests that only hold others. Next, run all three in full 
 | Gap | What it needs |
 | --- | --- |
 | A trigger that sets the shard key; `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. Moving the row afterwards, as for `UPDATE`, would serve the first. |
-| `CREATE ROLE` in a block | The block's other code could use `CREATEROLE` before Sluice has checked what it did. |
+| Other changes of roles in a block | Its code could use `CREATEROLE` before Sluice has checked what it did. A block that only reads `pg_roles` and creates roles has no such code, and runs as `CREATE ROLE` does. |

@@ -74,6 +74,9 @@ func (c *change) truncateLocked(s *pg.TruncateStmt) error {
 
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
+	if source := tree.BlockSource(s); c.isRoleBlock(source) {
+		return c.runRoleBlock(source)
+	}
 	source, children, err := c.postponeKeys(tree.BlockSource(s))
 	if err != nil {
 		return err
