@@ -78,6 +78,18 @@ The rest are then evened among themselves, which can take as many moves again. I
 
 Six shards ran on three pretended machines, of which one had one core, shared with a spinning process, and the others three. Under 3,600 reads a second one of its two primaries left after about 20 s. The other stayed, being under the least rate, and nothing moved in the next 50 s. This form has not run on separate machines.
 
+### When the spared machine has recovered
+
+Hosts' other work moves within minutes. At full size two machines were relieved while they lost 22 and 15% of their time. In the next run they lost 6 and 2%, led three shards each and idled a third of the time. The machine beside them led eight, idled 8%, and had a fifth of all waits. It could give none back: the spread leaves spared machines out, and a relief went only to a stronger one.
+
+| Option | Verdict |
+| --- | --- |
+| Spare for less than eight minutes | Every lull would then end exports twice. |
+| Let the spread use a spared machine that has room | It plans all its moves at once, and would fill that machine. |
+| **A full machine also gives a primary to one with at least two fewer, which stays under 85%** | Chosen. Such a move evens the numbers, so the load cannot lead it in a circle. |
+
+In five seeded farms none came back before, and now one or more do, with no move afterwards. It has not run on separate machines.
+
 ## The standby that commits wait for
 
 Nothing was built. Both standbys are fed together every 150 ms, and [the first to answer](replication.md) is the one waited for from then on. A standby that lost 80% of its processor time cost commits nothing.

@@ -37,8 +37,8 @@ type Usage struct {
 
 func (u Usage) unknown() bool { return u.Power == 0 }
 
-// Relief moves primaries off a machine that is full because it is weaker than others. Load alone moves none, since it would
-// follow them. The zero value is ready.
+// Relief moves primaries off a machine that is full because it is weaker than others, or has taken over theirs. Load alone
+// moves none, since it would follow them. The zero value is ready.
 type Relief struct{ surveys map[Site][]Usage }
 
 // Survey takes in what the members of each machine have reported.
@@ -84,9 +84,11 @@ func (m machine) with(more float64) machine {
 
 func (m machine) suffers() bool { return m.Busy > full && m.Rate >= minRate }
 
-func (m machine) canRelieve(weak machine) bool {
+// canRelieve needs room, and a reason that the move would not turn round: more power, or fewer primaries.
+func (m machine) canRelieve(other machine) bool {
 	after := m.with(1)
-	return m.Power > stronger*weak.Power && after.Busy < full && after.primaries/m.Power < weak.primaries/weak.Power
+	better := m.Power > stronger*other.Power || after.primaries < other.primaries
+	return better && after.Busy < full && after.primaries/m.Power < other.primaries/other.Power
 }
 
 // Plan returns the moves that are due. The machines that they leave must first be Spared.

@@ -126,6 +126,25 @@ func TestAMachineThatHasRecoveredGetsItsPrimariesBack(t *testing.T) {
 	}
 }
 
+func TestAFullMachineGivesItsSurplusToOneThatHasRecovered(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newFarm(t, seed, even)
+		weak := f.shards[0].site()
+		if f.powers[weak], f.load = 4, 1.1; f.run(t, 20) == 0 {
+			t.Fatal("it was not relieved")
+		}
+		before := f.demand(weak) * f.powers[weak] / f.load
+		f.powers[weak], f.load = 10, 1.6
+		moved := f.run(t, calmRounds/4)
+		if after := f.demand(weak) * f.powers[weak] / f.load; after < before+0.5 || f.demand(weak) > full {
+			t.Errorf("seed %d: after %d moves its load has gone from %.0f to %.0f", seed, moved, before, after)
+		}
+		if later := f.run(t, calmRounds/2); later > 0 {
+			t.Errorf("seed %d: %d more moves followed", seed, later)
+		}
+	}
+}
+
 func TestReliefComesToRest(t *testing.T) {
 	for seed := range uint64(15) {
 		f := newFarm(t, seed, func(r *rand.Rand) float64 { return 5 + 8*r.Float64() })

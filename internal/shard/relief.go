@@ -39,7 +39,7 @@ func (n *node) relieve(ctx context.Context, relief *placement.Relief) {
 		s := shards[move.Shard]
 		from, to := s.Members[s.Primary], s.Members[move.To]
 		weak[from] = true
-		slog.Info("moving a primary from a full machine to a stronger one", "primary", addrs[move.Shard],
+		slog.Info("moving a primary from a full machine to one with room", "primary", addrs[move.Shard],
 			"from", from.Machine, "usage", relief.Usage(from), "to", to.Machine, "its_usage", relief.Usage(to))
 	}
 	spare := func(site placement.Site) bool { return weak[site] }
