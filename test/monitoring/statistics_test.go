@@ -37,6 +37,31 @@ func TestExplainAnalyzeShowsTheSlowestShard(t *testing.T) {
 	s.Want("31", "SELECT sum(wait) FROM queues")
 }
 
+func TestExplainEstimatesTheRowsOfAllShards(t *testing.T) {
+	s := cluster.Session(t, 0)
+	// One account has most rows, so no shard's estimate stands for the others'.
+	s.RunEach("CREATE TABLE clicks (account int, page text)", "SELECT create_distributed_table('clicks', 'account')",
+		"INSERT INTO clicks SELECT least(n, 500), 'home' FROM generate_series(1, 2000) n", "ANALYZE clicks")
+	firstEstimate := regexp.MustCompile(`(?:rows=|Plan[ -]Rows"?[:>] ?)(\d+)`)
+	for query, want := range map[string]string{
+		"SELECT * FROM clicks WHERE page = 'home'":                  "2000",
+		"SELECT * FROM clicks ORDER BY page LIMIT 30 OFFSET 10":     "30",
+		"SELECT * FROM clicks ORDER BY page LIMIT 1900 OFFSET 1200": "800",
+		"SELECT * FROM clicks WHERE account = 500":                  "1501",
+		"SELECT DISTINCT page FROM clicks ORDER BY page":            "1",
+	} {
+		for _, format := range []string{"TEXT", "JSON", "YAML", "XML"} {
+			plan := s.Run("EXPLAIN (FORMAT %s) %s", format, query)
+			if got := firstEstimate.FindStringSubmatch(plan); got == nil || got[1] != want {
+				t.Errorf("%s: want an estimate of %s rows:\n%s", query, want, plan)
+			}
+		}
+		if plan := s.Run("EXPLAIN (COSTS OFF) " + query); firstEstimate.MatchString(plan) {
+			t.Errorf("%s has an estimate without costs:\n%s", query, plan)
+		}
+	}
+}
+
 func TestStatisticsCoverTheCluster(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 3, Gateways: 2})
 	admin := c.Session(t, 0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/execute/operator"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -80,6 +81,8 @@ type explainer struct {
 	*execution
 	options *plan.Explain
 	shown   []explained
+	// window is set for a step whose shards' rows together are the result. Its top estimate is then that of the result.
+	window *operator.Limit
 }
 
 func (e *execution) explain(options *plan.Explain) ([]explained, error) {
@@ -163,16 +166,18 @@ func (x *explainer) show(step *physical.Step, action string, executes bool) erro
 	return x.askPlans(shown, executes)
 }
 
-// askPlans sends the queued parts, or only the first unless they execute, and keeps one plan.
+// askPlans sends the queued parts, or only the first unless they execute or their estimates add up, and keeps one plan.
 func (x *explainer) askPlans(shown explained, executes bool) error {
 	r := x.run
 	for _, part := range r.parts {
 		shown.Shards = append(shown.Shards, part.Shard)
 	}
 	shown.Shards = slices.Compact(slices.Sorted(slices.Values(shown.Shards)))
-	if !executes {
+	if !executes && x.window == nil {
 		r.parts = r.parts[:1]
-		part := &r.parts[0]
+	}
+	for i := 0; i < len(r.parts) && !executes; i++ {
+		part := &r.parts[i]
 		if !x.query.StoresEarly {
 			part.Effect = min(part.Effect, shardwire.Writes)
 		}
@@ -187,6 +192,9 @@ func (x *explainer) askPlans(shown explained, executes bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if x.window != nil && len(plans) > 1 {
+		addEstimates(plans, x.options.Format, x.window)
 	}
 	shown.keep(plans)
 	x.shown = append(x.shown, shown)

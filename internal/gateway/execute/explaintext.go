@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/gateway/execute/operator"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -51,6 +52,34 @@ func (p shardPlan) took() float64 {
 	}
 	ms, _ := strconv.ParseFloat(matches[len(matches)-1][1], 64) // PostgreSQL wrote it
 	return ms
+}
+
+// topEstimate first matches in a plan's top node, in each format. The name of a table or alias may hold the text format's words.
+var topEstimate = map[string]*regexp.Regexp{
+	"text": regexp.MustCompile(`rows=(\d+) width=\d+\)$`),
+	"json": regexp.MustCompile(`(?m)^ *"Plan Rows": (\d+)`),
+	"yaml": regexp.MustCompile(`(?m)^ *Plan Rows: (\d+)`),
+	"xml":  regexp.MustCompile(`<Plan-Rows>(\d+)`),
+}
+
+// addEstimates gives the first plan's top node the rows that a window would leave of all the plans'. Programs show that number as a total.
+func addEstimates(plans []shardPlan, format string, window *operator.Limit) {
+	estimate, isKnown := topEstimate[format]
+	if !isKnown {
+		return
+	}
+	var total float64
+	var at []int
+	for _, p := range slices.Backward(plans) {
+		if at = estimate.FindStringSubmatchIndex(p.lines[0]); at == nil {
+			return // COSTS OFF
+		}
+		rows, _ := strconv.ParseFloat(p.lines[0][at[2]:at[3]], 64) // these are digits
+		total += rows
+	}
+	total = max(min(total-float64(window.Skip), float64(window.Max)), 1)
+	top := &plans[0].lines[0]
+	*top = (*top)[:at[2]] + strconv.FormatFloat(total, 'f', 0, 64) + (*top)[at[3]:]
 }
 
 // keep chooses among the shards' plans.

@@ -5,6 +5,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/execute/operator"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // returning runs a physical.Return.
@@ -19,6 +20,10 @@ func (t returning) explain(x *explainer) error {
 	}
 	if action = actionOf(t.Step, action); t.limits() {
 		action += " and limit"
+	}
+	if !x.options.Analyze && t.Step.Effect == shardwire.Reads && !t.Distinct {
+		x.window, _ = newWindow(nil, &x.run.params, t.Offset, t.Limit) // only a run fails for a bad limit
+		defer func() { x.window = nil }()
 	}
 	return x.showLast(t.Step, action)
 }
