@@ -3,7 +3,32 @@ package postgres
 import (
 	"fmt"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
+
+func TestEvictedPagesAreWrittenWithoutACheckpoint(t *testing.T) {
+	o := options(t)
+	o.SharedBuffers, o.MaxWALMB = "1MB", 1024
+	m := open(t, 0, o)
+	check(m.Init(m.ctx))
+	m.promote(2)
+	m.sql("CREATE TABLE wide WITH (fillfactor = 10, autovacuum_enabled = off) AS SELECT n, repeat('x', 500) FROM generate_series(1, 1000) n")
+	file := must(m.root.Open(dataDir + "/" + m.sql("SELECT pg_relation_filepath('wide')")))
+	defer file.Close()
+	check(m.Checkpoint(m.ctx))
+	var pages unix.Cachestat_t
+	look := func() error { return unix.Cachestat(uint(file.Fd()), new(unix.CachestatRange), &pages, 0) }
+	if err := look(); err != nil {
+		t.Skip("the kernel does not count a file's dirty pages:", err)
+	}
+	m.sql("UPDATE wide SET n = -n") // in place, so that the file does not grow
+	check(poll(m.ctx, func() (bool, error) {
+		m.sql("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1 << 20))") // after which the file is listed
+		err := look()
+		return pages.Dirty == 0, err
+	}))
+}
 
 func TestALargeCheckpointIsHurriedOnlyOnceTheMemberIsCalm(t *testing.T) {
 	o := options(t)
