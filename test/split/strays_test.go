@@ -238,7 +238,7 @@ func TestTheDeletersOfOneTableDoNotDeadlock(t *testing.T) {
 		s.RunEach("CREATE TABLE "+table+" (id int, pad text) WITH (fillfactor = 10)", "SELECT create_distributed_table('"+table+"', 'id')",
 			"INSERT INTO "+table+" SELECT g, repeat('x', 500) FROM generate_series(1, 4000) g")
 	}
-	s.RunEach("CREATE INDEX ON indexed (id) WHERE id > 0",
+	s.RunEach("CREATE FUNCTION zero() RETURNS int LANGUAGE sql IMMUTABLE RETURN 0", "CREATE INDEX ON indexed (id) WHERE id > zero()", "CREATE INDEX ON secured (lower(pad)) WHERE id > 0",
 		"ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "CREATE POLICY everyone ON secured USING (true)")
 	c.SplitAndHold(t, 0)()
 	s.Want("4000; 4000", "SELECT count(*) FROM indexed; SELECT count(*) FROM secured")

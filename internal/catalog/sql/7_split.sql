@@ -164,11 +164,14 @@ END $$;
 -- until dress_table. The rest is in the settings of their sessions; see package sweep. This returns NULL if there is nothing to hide.
 CREATE FUNCTION sluice.undress_table(target oid) RETURNS pg_class LANGUAGE plpgsql AS $$
 DECLARE
+  on_delete CONSTANT integer := 8;
   dressed pg_class;
 BEGIN
+  -- An index has no dependency on PostgreSQL's own functions, operators and types.
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND (relhasrules OR relkind <> 'r'))
-    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R'))
-    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgenabled IN ('A', 'R') AND tgtype & on_delete <> 0)
+    AND NOT EXISTS (SELECT FROM pg_index JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, indexrelid)
+      WHERE indrelid = target AND (indexprs IS NOT NULL OR indpred IS NOT NULL) AND refclassid NOT IN ('pg_class'::regclass, 'pg_constraint'::regclass))
     AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = target AND stxexprs IS NOT NULL) THEN
     RETURN NULL;
   END IF;
