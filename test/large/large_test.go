@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -75,30 +76,34 @@ func (s *shard) load(t *testing.T) {
 	db.RunEach("CREATE TABLE orders (account bigint NOT NULL, id bigint NOT NULL, placed timestamptz NOT NULL, amount int NOT NULL, note text)",
 		"SELECT create_distributed_table('orders', 'account')")
 	// With one shard and no client yet, the rows and tables may go straight to its PostgreSQL, which is quicker.
-	const loaders, batch = 3, 200_000
+	const batch = 200_000
+	loaders := min(runtime.GOMAXPROCS(0), 8, 1+s.rows/batch)
 	var loading sync.WaitGroup
 	for i := range loaders {
 		loader := testcluster.Dial(t, s.SocketDSN(s.Primary(t, 0)))
 		loading.Go(func() {
 			for first := i * batch; first < s.rows; first += loaders * batch {
 				loader.Run(`INSERT INTO public.orders SELECT n / %d, n, timestamptz '2027-01-01 UTC' + n * interval '1 second', 0,
-					md5(n::text) || md5((n / 7)::text) || repeat('to be collected ', 4) FROM generate_series(%d, %d) n`, rowsOfAccount, first, min(first+batch, s.rows)-1)
+					concat(to_hex(hashint8extended(n, 1)), to_hex(hashint8extended(n, 2)), to_hex(hashint8extended(n, 3)), to_hex(hashint8extended(n / 7, 4)),
+					repeat('to be collected ', 4)) FROM generate_series(%d, %d) n`, rowsOfAccount, first, min(first+batch, s.rows)-1)
 			}
 		})
 	}
 	loading.Wait()
-	wait(db, "ALTER TABLE orders ADD PRIMARY KEY (account, id); CREATE INDEX ON orders (placed)")
+	inserted := since(began)
+	indexed := timed(db, "ALTER TABLE orders ADD PRIMARY KEY (account, id); CREATE INDEX ON orders (placed)")
 	direct.Run("SET session_replication_role = replica; SET ROLE sluice")
 	for n := range *tables {
 		direct.Run("CREATE TABLE public.small%d (id bigint PRIMARY KEY, note text); INSERT INTO public.small%[1]d VALUES (1, 'one')", n)
 	}
 	direct.Run("RESET ROLE")
-	wait(direct, "VACUUM ANALYZE public.orders")
+	vacuumed := timed(direct, "VACUUM ANALYZE public.orders")
 	wait(direct, "CHECKPOINT")
 	wait(db, "DO $$BEGIN EXECUTE 'CREATE TABLE described ()'; END$$") // after which shard 0 looks at all tables
 	db.Want("one", "SELECT note FROM small%d", *tables-1)
 	s.awaitWhole(t)
 	t.Logf("%d rows in %s MB and %d tables, loaded in %.0f s", s.rows, db.Run("SELECT pg_total_relation_size('orders') / 1000000"), *tables, since(began))
+	t.Logf("insert: %.1f s; two indexes: %.1f s; vacuum: %.1f s; scan: %.1f s", inserted, indexed, vacuumed, timed(db, "SELECT sum(amount) FROM orders"))
 }
 
 func (s *shard) wantAllRows(db testcluster.Session) {
@@ -115,6 +120,13 @@ func wait(db testcluster.Session, sql string) {
 	db.T.Helper()
 	_, err := db.Exec(db.T.Context(), sql)
 	testcluster.Check(db.T, err)
+}
+
+func timed(db testcluster.Session, sql string) (seconds float64) {
+	db.T.Helper()
+	began := time.Now()
+	wait(db, sql)
+	return since(began)
 }
 
 func since(began time.Time) float64 { return time.Since(began).Seconds() }

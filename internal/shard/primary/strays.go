@@ -46,7 +46,7 @@ func (t *term) sweepStrays() {
 }
 
 func (t *term) sweepOnce() error {
-	if err := t.sweep.Run(t.ctx, sweep.Shard{DB: t.db, Throttle: t.Throttle, CatchUp: t.examineAll, Vouch: t.Vouch}); err != nil {
+	if err := t.sweep.Run(t.ctx, sweep.Shard{DB: t.db, Throttle: t.Throttle, Sync: t.Log.Sync, CatchUp: t.examineAll, Vouch: t.Vouch}); err != nil {
 		return err
 	}
 	mark, _, err := t.spareMark()

@@ -46,7 +46,7 @@ var settings = map[string]string{
 	"default_transaction_isolation": "read committed", "statement_timeout": "0",
 	// A piece gives way before PostgreSQL would look for a deadlock, and perhaps end a client's transaction.
 	"lock_timeout": "500ms",
-	// The commit that ends the sweep flushes them all.
+	// A worker waits for its pieces together; see Shard.Sync.
 	"synchronous_commit": "off",
 }
 
@@ -55,6 +55,9 @@ type Shard struct {
 	// DB has the superuser's connections.
 	DB       *pgxpool.Pool
 	Throttle *throttle.Throttle
+	// Sync returns once all that was logged before the call is durable. A worker calls it after each piecePages,
+	// or else it would run ahead of the standbys, and clients' commits would wait until those had caught up.
+	Sync func(context.Context) error
 	// CatchUp returns once the Arrivals have had all that was logged before the call.
 	CatchUp func(context.Context) error
 	// Vouch fails if these files, which PostgreSQL has just read, lack rows that another member may have.
@@ -232,6 +235,7 @@ func (r *run) sweepSpans(ctx context.Context, spans []span) (finding, error) {
 	working, ctx := errgroup.WithContext(ctx)
 	for _, w := range r.workers {
 		working.Go(func() error {
+			var unsynced int64
 			for w.Resume(); ; w.Rest(ctx) {
 				pages := int64(piecePages)
 				if w.IsHeld() {
@@ -242,6 +246,9 @@ func (r *run) sweepSpans(ctx context.Context, spans []span) (finding, error) {
 					return nil
 				}
 				found, err := r.sweepPiece(ctx, piece)
+				if unsynced += piece.beyond - piece.first; err == nil && unsynced >= piecePages {
+					unsynced, err = 0, r.Sync(ctx)
+				}
 				if err != nil {
 					return err
 				}
