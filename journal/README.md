@@ -46,6 +46,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
 | | [guard-threads](guard-threads.md) | What is the least that a checked read can cost, and can most reads go unchecked? |
 | | [guard-turns](guard-turns.md) | Why must every read be stopped, and what else held back reads beyond the buffers? |
+| | [writeback](writeback.md) | Why did commits stall when the data was far larger than the buffers? |
 | | [rejoining](rejoining.md) | Why did rewinds fail, and what of a rejoining still grows with the data? |
 | | [missing-files](missing-files.md) | How does a lost file stop an answer, when stored code can catch its error? |
 | | [recovery-time](recovery-time.md) | Where does the time go when a primary changes? |
