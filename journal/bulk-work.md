@@ -75,14 +75,26 @@ While a primary runs 300 transactions a second, or a standby's WAL grows steadil
 
 The shares are guesses. A test checks the arithmetic, and no run has shown what clients gain.
 
+## The deletion ran ahead of the standbys
+
+With 2 GB on one disk and one calm client, that client's p99 was 1.4 s during the deletion. The pieces commit without waiting, so their WAL piled up before the standbys, and their pages in the kernel's cache. Each worker now waits for durability after every 4 MB of pages.
+
+| 800 MB on a shared disk, four crowded cores, single runs | Deletion, s | The client's median; p99; longest, ms |
+| --- | --- | --- |
+| Before | 20.8 | 22; 507; 934 |
+| With [pages written as they come](writeback.md) | 17.0 | 16; 426; 609 |
+| With the wait too | 13.7 | 10; 203; 482 |
+
+## Two smaller cases
+
+Members on one machine used to replay a restore's WAL three times. Where that is larger than the base backup, the others now copy the first. And a table with a partial or expression index was swept by one backend at a time, which now holds only if the index calls a user's function. Both are tested, and neither was timed.
+
 ## What is left
 
 1. **Measure.** Nothing above 1.2 GB has been run, and the manual has no table. On a quiet machine, run `test/large` with `-megabytes 2000` and `-megabytes 20000`, and with `-tables 5000 -clients 8` on a disk. 20 GB needs 140 GB with three members, or 50 with `-replicas 1`. `-clients 20` makes the work give way, and `-wal` gives the restore much WAL. `SLUICE_TEST_PROGRAM` names an older build to compare with.
-2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables. [A patch](variants/bulk-work-untested.patch) has this and the next two. It compiles. Run `internal/shard/postgres`, `test/failover`, `test/backup` and `test/split` with it, on ext4 too.
-3. **A restore with much WAL onto one machine** still replays it three times. The patch has the other members copy the first, with a test that has never run.
-4. **A table with a partial or expression index is swept by one backend at a time.** The patch lifts that for indexes that call only PostgreSQL's own functions.
-5. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
-6. Autovacuum then reads and writes both halves again, which no figure here includes.
+2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables.
+3. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
+4. Autovacuum then reads and writes both halves again, which no figure here includes.
 
 ## The details of COPY at 6a0b8132
 

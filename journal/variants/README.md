@@ -81,4 +81,3 @@ These features and gains in speed were built, and then set aside untested by oth
 
 - [faster-nodes](faster-nodes.patch), for 308dbe81
 - [bulk-and-far-calls](bulk-and-far-calls.patch), for fc77bbc5
-- [bulk-work-untested](bulk-work-untested.patch), for 44833943, which has not lost: it [awaits its tests](../bulk-work.md#what-is-left)
