@@ -87,7 +87,9 @@ With 2 GB on one disk and one calm client, that client's p99 was 1.4 s during th
 
 ## Two smaller cases
 
-Members on one machine used to replay a restore's WAL three times. Where that is larger than the base backup, the others now copy the first. And a table with a partial or expression index was swept by one backend at a time, which now holds only if the index calls a user's function. Both are tested, and neither was timed.
+A table with a partial or expression index was swept by one backend at a time. That now holds only if the index calls a user's function. It was not timed.
+
+Members on one machine replay a restore's WAL three times. [A patch](variants/restore-replays-once.patch) has the others copy the first, where the WAL is larger than the base backup. Its own test passes. It was set aside: it gives a restore a second path, on which no kill was tested, and helps no cluster of several machines.
 
 ## What is left
 
