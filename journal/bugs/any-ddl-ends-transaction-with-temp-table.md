@@ -34,6 +34,6 @@ The first cause stays. For a while the definition counted as a write, so that it
 
 `changed-code-ends-temporary-table`: a table with a user's code in its definition may still read anything. Its transaction restarts if DDL changes what any function may do, and at `REPEATABLE READ` it counts as taking over every row lock on shard 0. Any DDL also restarts a transaction whose temporary table has another table's name.
 
-A later model saw three more things, and left no scripts. `LOCK` of a temporary table gave 42P01, which is [fixed](temporary-table-cannot-be-locked.md). In a transaction that starts with one, `ALTER TABLE ... ADD CHECK` read past the snapshot, which is [fixed](temporary-check-reads-past-snapshot.md). Both are older than these fixes. And its `ALTER TABLE` beside unrelated DDL sometimes gets 40001.
+A later model saw three more things, and left no scripts. `LOCK` of a temporary table gave 42P01, which is [fixed](temporary-table-cannot-be-locked.md). In a transaction that starts with one, `ALTER TABLE ... ADD CHECK` read past the snapshot, which is [fixed](temporary-check-reads-past-snapshot.md). Both are older than these fixes. And its `ALTER TABLE` beside unrelated DDL sometimes got 40001. That did not show at b47fa4ba, in six forced orders and 60 tries beside a loop of DDL, and is no longer listed.
 
 **Tests.** `test/schema/temporary_test.go`.
