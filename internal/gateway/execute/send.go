@@ -3,6 +3,7 @@ package execute
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/gateway/loan"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
@@ -28,6 +29,9 @@ type transaction interface {
 	Savepoint(name string) error
 	Release(name string) error
 	RollbackTo(name string) error
+	Compete() (since time.Duration)
+	Intend(row string, since time.Duration) bool
+	Missed(row string)
 }
 
 // answers is a txn.Run.

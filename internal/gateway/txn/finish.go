@@ -41,6 +41,7 @@ func (t *Txn) Commit() error {
 		}
 	}
 	t.place.Leave()
+	t.endTenure()
 	t.endPass()
 	t.noteHabit(true)
 	t.reuse.giveBack()
@@ -92,6 +93,7 @@ func (t *Txn) Rollback() error {
 // fail marks the transaction as failed and returns the error to report. As in PostgreSQL,
 // its locks go at once unless a savepoint may bring it back.
 func (t *Txn) fail(cause error) error {
+	t.endTenure()
 	if !IsRestart(cause) {
 		t.place.Leave() // a retry keeps its place
 	}
@@ -109,6 +111,7 @@ func (t *Txn) fail(cause error) error {
 
 // abort rolls the attempt back on all shards, and fails if it has or may have committed.
 func (t *Txn) abort(cause error) error {
+	t.endTenure()
 	for _, r := range t.active {
 		r.discardAll()
 	}

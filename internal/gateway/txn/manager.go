@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn/debt"
+	"github.com/sluicedb/sluice/internal/gateway/txn/intent"
 	"github.com/sluicedb/sluice/internal/gateway/txn/proof"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 )
@@ -32,6 +33,7 @@ type Manager struct {
 	hotRows debt.HotRows
 	proofs  *proof.Keeper
 	convoys convoys
+	intents intent.Table
 
 	commits, multiShardCommits, unknownCommits atomic.Int64
 	refused                                    atomic.Int64

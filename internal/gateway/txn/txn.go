@@ -24,6 +24,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/admit"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
+	"github.com/sluicedb/sluice/internal/gateway/txn/intent"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/trace"
@@ -79,6 +80,8 @@ type Txn struct {
 	resume func()
 	// returnPass is set while the attempt may wait for a straggler, whatever it keeps.
 	returnPass func()
+	// tenure is nil unless the attempt has intents.
+	tenure *intent.Tenure
 
 	interrupt atomic.Pointer[error]
 	// troubled says that a call of this attempt may have failed.
@@ -251,6 +254,7 @@ func (t *Txn) Release(name string) error {
 
 // RollbackTo undoes the work since a savepoint, and the failure if there was one.
 func (t *Txn) RollbackTo(name string) error {
+	t.endTenure()
 	if err := t.do(func() error { return t.core.RollbackTo(name) }); err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type Claim struct {
 	Limit, Offset *Value
 	// Skips says that locked rows are skipped.
 	Skips bool
+	// Rivals, unless empty, is shared by Claims that skip the same rows, and those that each other have locked.
+	Rivals string `json:"-"`
 	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
 	InOrder bool
 	// NoWait, with InOrder, is the SQL of Lock with NOWAIT.
