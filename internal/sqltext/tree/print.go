@@ -2,7 +2,6 @@ package tree
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -21,7 +20,7 @@ const maxDepth = 7 * sqltext.MaxNesting
 // Print returns a statement as SQL that parses back to the same tree, or refuses. The
 // library's printer drops some parentheses: it prints "(a OR b) IS NULL" as "a OR b IS NULL".
 func Print(statement *pg.Node) (string, error) {
-	if depth(reflect.ValueOf(statement)) > maxDepth {
+	if depth(partOf(statement)) > maxDepth {
 		return "", sqlerr.New("54001", "statement would nest too deeply once rewritten for shards")
 	}
 	statement = repeatSources(statement)
