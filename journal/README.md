@@ -93,6 +93,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [change-feed](change-feed.md) | Where does the change feed come from? |
 | | [waking-readers](waking-readers.md) | How soon can a listener or the feed hear of a commit, and what does a session's lock cost? |
 | | [ordered-locks](ordered-locks.md) | How can rows be locked in order without a trip for each? |
+| | [queue-claims](queue-claims.md) | Why did a queue's claim take thirty times as long as in PostgreSQL? |
+| | [new-texts](new-texts.md) | What does a statement cost whose text is new? |
 | | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [twins](twins.md) | How does a table change its placement while it is in use? |

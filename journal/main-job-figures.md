@@ -140,4 +140,18 @@ taskset -c 10-15 sluice bench pellbrook --threads 4 --scale 0.125 --sessions 250
 
 ## Twenty shards, before and after patient clients
 
-124336d6 and 93b3aaab, without its two fixes of `MERGE`, took three turns of 25 s at 30,000 statements a second, and then in a closed loop. The host took hundreds of seconds from the first two pairs, which refused work. In the third the multi-shard p99 was 77 and 59 ms, and the closed loop did 49,000 and 44,500. **So the closed loop may have lost 9%,** by one pair.
+124336d6 and 93b3aaab, without its two fixes of `MERGE`, took three turns of 25 s at 30,000 statements a second, and then in a closed loop. The host took hundreds of seconds from the first two pairs, which refused work. In the third the multi-shard p99 was 77 and 59 ms, and the closed loop did 49,000 and 44,500. That pair suggested a loss of 9%, **which further runs refuted.** They had fresh clusters and closed loops of 22 s, and both builds of a pair had one seed.
+
+| Statements a second, and cores that the host stole | 124336d6 | 6a0b8132 |
+| --- | --- | --- |
+| First pair | 32,000; 2.5 | 42,700; 0.05 |
+| Second | 38,200; 0.75 | 44,300; 0.02 |
+| Third, the only undisturbed one | 41,900; 0.02 | 47,800; 0 |
+
+One build differs by 12% between undisturbed runs, so a single pair decides nothing, in either direction. The suspects then [took turns](variants/closed-loop-turns.patch) of a second on the newer build's three clusters, about 20 each. The standard error is about 500.
+
+| As it is | No convoys | No patient epochs | No machine windows |
+| --- | --- | --- | --- |
+| 45,800 | 45,000 | 44,900 | 45,900 |
+
+In every run 3.1 to 4 of the 26 cores were idle.
