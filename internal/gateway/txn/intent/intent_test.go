@@ -24,8 +24,10 @@ func TestARowIsSkippedOnlyIfItWasTakenDuringTheQuery(t *testing.T) {
 	} {
 		var table Table
 		holder, other := Begin(), Begin()
-		if !table.Declare(holder, "row", 0, declared) || !table.Declare(holder, "row", 0, declared) {
-			t.Fatal("a transaction must skip neither a free row nor its own")
+		for _, row := range []string{"a free row", "its own row"} {
+			if !table.Declare(holder, "row", 0, declared) {
+				t.Fatalf("a transaction skips %s", row)
+			}
 		}
 		c.then(&table, holder)
 		if skips := !table.Declare(other, "row", c.since, max(asked, c.since)); skips != c.skips {
