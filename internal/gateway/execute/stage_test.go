@@ -129,6 +129,10 @@ func TestEveryOperationExplainsEachOfItsSteps(t *testing.T) {
 			got = append(got, fmt.Sprint(s.Action, ": ", s.SQL, " ", s.Shards))
 		}
 		expect(t, "steps", got, c.want...)
-		expect(t, "batches", f.sent, slices.Repeat([]string{"EXPLAIN@0"}, len(c.want))...)
+		batches := slices.Repeat([]string{"EXPLAIN@0"}, len(c.want))
+		if end, ok := c.program.Ending.(*physical.Return); ok && end.Step == scan { // the shards' estimates add up
+			batches[len(batches)-1] = "EXPLAIN@0 EXPLAIN@1 EXPLAIN@2 EXPLAIN@3"
+		}
+		expect(t, "batches", f.sent, batches...)
 	}
 }
