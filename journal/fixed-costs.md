@@ -108,6 +108,24 @@ At 20 shards, 3.6 cores idle with admission switched off, just as with it. Witho
 
 Two causes in Linux would fit, and neither was tested. It may stop looking for an idle processor once they are about 85% busy. And each backend has a scheduling group of its own, by `setsid`, which may make balancing too dear. A cluster started with `kernel.sched_autogroup_enabled=0` would show the second.
 
+## A second look
+
+These ran one after another on one quiet machine, with [switches](variants/wider-windows.patch) on 6a0b8132. **On 64 shards the closed loop is still behind the first version's, and the goal was 1.5 times.** That made 27,400 and 27,100 a second, with some refusals. This one made 21,400 from cold, and then 24,000. It spent 1.3 cores more in the gateways and 1.8 in the standbys' nodes, and idled 1.6.
+
+A shard there gets 370 statements a second, so a convoy of 4 ms brings it one or two. I guessed that much longer ones would share its wake-ups, and cost a saturated closed loop nothing. In four or five turns each, which ranged from 20 to 28:
+
+| Variant | Thousands a second | Thousands of switches |
+| --- | --- | --- |
+| As it is | 24.0 | 263 |
+| Convoys of 16 ms for each transaction's first read, the shards in four groups | 22.5 | 264 |
+| Convoys of 32 ms, for writes too | 23.5 | 271 |
+| Epochs of 25 ms, and 6 when pressed | 22.7 | 272 |
+| The last two together | 24.2 | 270 |
+
+Not even the switches fell. So it is not the first requests that wake the processes. Of 1,500 sessions, 320 were waiting for durability and 190 for other commits, which points at the standbys' path.
+
+With `kernel.sched_autogroup_enabled=0`, 20 shards idled 2.8 and 2.7 cores, and made 45,800 and 48,600 a second. With the groups they idled 3.5 twice, and made 37,500 and 43,000, while the host stole a little more. That is one cluster each, so the groups may explain a fifth of the idle time, and not the rest.
+
 ## What to do next
 
 1. Find why processors idle while threads wait. That is 12 to 15% at 20 shards.
