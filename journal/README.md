@@ -144,5 +144,6 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [conversions](conversions.md) | How do `now` and object ids stay right where no statement shows their type? |
 | | [correctness](correctness.md) | What did new testers find in caab299, and what did the fixes cost? |
 | | [ci](ci.md) | How does CI fit 15 minutes on two cores? |
+| | [manual](manual.md) | What belongs in the manual, and how are its examples checked? |
 
 Each bug that a tester found has a file in [bugs](bugs). Designs that were built and lost are kept as [patches](variants/README.md). The [leaderless oracle](oracle) is a program of its own, and so is the [comparison of other SQL](gaps) with Citus and PostgreSQL.
