@@ -69,6 +69,8 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [bulkhead](bulkhead.md) | What keeps the transactions that wait for one bad shard from stopping the rest? |
 | | [overload](overload.md) | How are closed loops told from open ones, and what keeps one saturated row from slowing the others? |
 | | [kills](kills.md) | What makes transactions late when a gateway or a primary dies at the peak? |
+| | [real-time](real-time.md) | Should short work run in Linux's real-time class? |
+| | [portions](portions.md) | Do exports delay checkouts by how long their backends run at a stretch? |
 | | [real-shape](real-shape.md) | What makes transactions late with all the data, four exports and both kills? |
 | | [chores](chores.md) | How can work that no client waits for give way? |
 | | [refusals](refusals.md) | When do refusals begin, and why did 10,000 sessions cost so much? |

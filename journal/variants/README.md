@@ -39,6 +39,8 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [huge-pages](huge-pages.patch) | 79f3dd17 | [huge-pages](../huge-pages.md) |
 | [haste-turns](haste-turns.patch), run by its `turns.sh` | 44833943 | [patience](../patience.md#saving-the-widest-checkouts-time-not-settled) |
 | [patience-turns](patience-turns.patch), run by its `turns.sh`, on top of huge-pages | 9cd6f660 | [patience](../patience.md) |
+| [real-time-class](real-time-class.patch); [real-time-turns](real-time-turns.patch), run by its `both` | e8a1a035 | [real-time](../real-time.md) |
+| [portions](portions.patch); [portions-turns](portions-turns.patch), run by its `both` | a9cda2f1 | [portions](../portions.md) |
 | [real-shape-runs](real-shape-runs.patch), run by its `explain-stalls` | 9cd6f660 | [real-shape](../real-shape.md) |
 | [real-shape-turns](real-shape-turns.patch), run by its `both` | 44833943 | [real-shape](../real-shape.md) |
 | [node-turns](node-turns.patch) | 84de53f0 | [node-cost](../node-cost.md) |
