@@ -21,6 +21,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [fixed-costs](fixed-costs.md) | What does a shard cost apart from its load, and which of nests, seats, thrift and lanes pay? |
 | | [stalls](stalls.md) | How does a node explain its own stall, at no cost while there is none? |
 | | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |
+| | [last-shares](last-shares.md) | Is any large share of the main job's processor time still ours to remove? |
 | | [short-path](short-path.md) | Does a short path for keyed statements pay, or do reads that leave together? |
 | | [gateway-stalls](gateway-stalls.md) | Why did a collection of garbage hold up every message, and why are huge pages gone? |
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
