@@ -10,7 +10,7 @@ func TestAClaimSkipsOnlyRowsThatAreHeld(t *testing.T) {
 	const first = "SELECT id FROM rivalled ORDER BY id LIMIT 1 "
 	const claim = first + "FOR UPDATE SKIP LOCKED"
 	a, b, c := connect(t), connect(t), connect(t)
-	a.RunEach("CREATE TABLE rivalled (id int PRIMARY KEY); SELECT create_distributed_table('rivalled', 'id')", "INSERT INTO rivalled SELECT generate_series(1, 100)")
+	a.RunEach("CREATE TABLE rivalled (id int PRIMARY KEY, n int); SELECT create_distributed_table('rivalled', 'id')", "INSERT INTO rivalled SELECT generate_series(1, 100)")
 	defer a.Run("DROP TABLE rivalled")
 	for _, begin := range []string{readCommitted, "BEGIN"} {
 		for _, free := range []func(){
@@ -34,6 +34,10 @@ func TestAClaimSkipsOnlyRowsThatAreHeld(t *testing.T) {
 		a.Run("COMMIT")
 		c.Want("1", claim) // b has missed it
 		b.Run("COMMIT")
+
+		// Here the commit goes along with the write, which leaves the row as it was.
+		a.Run("UPDATE rivalled SET n = 1 WHERE n = 1 AND id = (%s)", claim)
+		b.Want("1", claim)
 
 		// Rivals may hold more rows than one list has.
 		a.Want("60", "%s; SELECT count(*) FROM (SELECT FROM rivalled ORDER BY id LIMIT 60 FOR UPDATE SKIP LOCKED) s", begin)
