@@ -1,6 +1,6 @@
 # What does a statement cost whose text is new?
 
-**Mostly passes over its parse tree, which are now about three times as fast.** The aims of 4 times PostgreSQL's time for a grouped query, and 2 for a long `CASE`, are still missed by far.
+**In the gateway, half is passes over its parse tree. Those are now two to four times as fast, which saves a short query about a fifth of its processor time.** The aims of 4 times PostgreSQL's time for a grouped query, and 2 for a long `CASE`, are still missed by far.
 
 ## The profile
 
@@ -27,6 +27,15 @@ The times are for a tree of 3,500 nodes, in ms, on one core of a crowded machine
 | Generated code for each type | | | | Not built: thousands of lines, to follow the library's versions |
 
 A test draws trees of every kind of node, and holds walks, copies and comparisons against the library's own reflection.
+
+Whole statements ran beside one PostgreSQL, in two pairs on a very crowded machine. These are multiples of its processor time.
+
+| | 6a0b8132 | With the offsets |
+| --- | --- | --- |
+| The grouped query | 69, 87 | 54, 66 |
+| The long `CASE` | 17, 16 | 13, 26 |
+
+So no gain is shown for the second, though its profile promised the larger one. It needs a quiet machine.
 
 ## What is left
 

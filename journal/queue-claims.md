@@ -1,6 +1,6 @@
 # Why did a queue's claim take thirty times as long as in PostgreSQL?
 
-**Its workers asked the shards for each other's rows, and its write went to all shards.** Without both it is two to three times as fast. It is still at 13 times PostgreSQL's time or more, where the aim was 8.
+**Its workers asked the shards for each other's rows, and its write went to all shards.** Without both it takes about half the processor time. It is still at 13 times PostgreSQL's time or more, where the aim was 8.
 
 ## The problem
 
@@ -31,9 +31,9 @@ Eight `pgbench` clients at `READ COMMITTED`, and four shards of one member, besi
 
 | | Processor time | Time for a claim |
 | --- | --- | --- |
-| 6a0b8132 | 22, 22, 21, 18 | 37, 39, 49, 40 |
+| 6a0b8132 | 22, 22, 21, 18, 26 | 37, 39, 49, 40, 22 |
 | With intents | 14 | 20 |
-| With both | 10, 8 | 23, 13 |
+| With both | 10, 8, 15 | 23, 13, 20 |
 
 A wrong guess: the first version counted a transaction as holding rows from the moment its `UPDATE` began, and so never skipped.
 
