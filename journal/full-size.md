@@ -148,3 +148,7 @@ A refused or abandoned transaction is infinitely late: "never". The [network's s
 A gateway was killed at three minutes, and a primary at six. Neither came back. Goodput in thousands, second by second from just before: 98, 76, 86, 90, 88, 81, 99 for the gateway, and 101, 92, 98, 100 for the primary.
 
 ![Goodput and latency in the ten-minute run](pellbrook-64-shards.svg)
+
+## Losses of power, a third time
+
+Since the last such run, elections have got a reprieve, epochs have changed, and a primary writes evicted pages as they come. Do all promises still hold when whole machines lose their unsynced writes, and through one-way partitions? One machine can only imitate that. Four machines of members and three of gateways and meta nodes are enough.
