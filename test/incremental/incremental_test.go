@@ -197,3 +197,13 @@ func TestADefaultOutlivesATableInItsArrayOfNames(t *testing.T) {
 	s.check(true)
 	s.client.Want("1", "INSERT INTO t (k) VALUES (1) RETURNING a")
 }
+
+func TestATriggerThatCallsGoesWithItsFunction(t *testing.T) {
+	s := newScene(t)
+	s.client.RunEach("CREATE TABLE t (k int); CREATE TABLE log (k int)", "SELECT create_distributed_table('t', 'k')",
+		"CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.k); RETURN NEW; END'",
+		"CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()")
+	s.check(true)
+	s.client.Run("DROP FUNCTION f CASCADE")
+	s.check(true)
+}

@@ -221,7 +221,7 @@ BEGIN
     UPDATE pg_trigger SET tgenabled = 'A' WHERE tgrelid = ANY (tables) AND tgfoid = 'unique_key_recheck'::regproc AND tgenabled = 'O' RETURNING tgrelid)
   UPDATE pg_class SET relname = relname WHERE oid = ANY (ARRAY(TABLE rechecks));
   FOR t IN WITH leaves AS MATERIALIZED (
-      SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19 OFFSET 0) AS unnamed
+      SELECT k.*, EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 19 = 19 AND tgfoid <> 'pg_sluice.cue'::regproc OFFSET 0) AS unnamed
       FROM pg_class c, LATERAL (SELECT * FROM sluice.shard_keys WHERE relation = c.oid OFFSET 0) k WHERE c.oid = ANY (tables) AND relkind = 'r'
     ), wanted AS (
       SELECT relation, concat_ws(' ', ' sluice leaves from', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
