@@ -208,6 +208,10 @@ A sixth set ran 6ed58a5c at 150,000/s for 50 s each, in this order. The last thr
 - The longer epochs show no gain for the second time: the run without them lies between the two with them.
 - In the second run the quickest machine led 8 shards, idled least, and had a fifth of all waits. Machines with 3 had 3%. So relief from a slow machine can overfill a quick one.
 
+## With a round trip of 25 ms
+
+The machines' windows now narrow only beyond a round trip of 25 ms, and the longer epochs are gone. What does the whole main job serve with that? And would wider windows serve more? Variants that take turns every ten seconds can tell that through stolen time.
+
 ## Not explained, and not measured
 
 - In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
