@@ -64,10 +64,15 @@ A new text takes the gateway some milliseconds, a fifth each in copying, walking
 - A new function, view or trigger has the placement guards of all distributed tables checked.
 - Where stored code can reach a changed table, the gateway derives its whole catalog, once for the statement.
 - The other shards begin only when shard 0 has described the change.
-- The oracle's 10,000 statements have not been run yet. The longest run had 300, on PostgreSQL 15, at about a second each on crowded cores. At that pace a test of 2,000 would pass the runner's 30 minutes.
 
 ## The oracle
 
 `test/incremental` draws DDL from some 130 templates, alone, in transactions, after savepoints and in blocks. After each commit every shard reconciles and describes everything, and must find nothing to change. A catalog that has followed each change must equal one read at once, in every field, and the one before must be as it was.
 
 It found two things that the old searches had mended one statement late: a new shard lacked the default role's stepper, and a placement guard went by the words of a body's rewritten text.
+
+The deep tier draws 10,000 statements, as 500 from each of twenty seeds. Five runs of 2,000 had no weights, were put into one batch, and never ended. The first long runs found three more things.
+
+- [A default still named a dropped table](bugs/default-names-dropped-table.md).
+- Sluice's own `BEFORE` cue counted as a trigger that may change a shard key. It goes only after the shard has reconciled, so the table kept a dearer trigger for moves until its next DDL. No answer was wrong. `TestATriggerThatCallsGoesWithItsFunction` has that.
+- `TRUNCATE` in a `DO` block leaves the table's old file in its description. That is [meant](table-locks.md), since it is a write and not DDL, so the generator no longer puts it there.

@@ -152,3 +152,5 @@ A gateway was killed at three minutes, and a primary at six. Neither came back. 
 ## Losses of power, a third time
 
 Since the last such run, elections have got a reprieve, epochs have changed, and a primary writes evicted pages as they come. Do all promises still hold when whole machines lose their unsynced writes, and through one-way partitions? One machine can only imitate that. Four machines of members and three of gateways and meta nodes are enough.
+
+`sluice verify --dsn` ran for 480 s on a9cda2f1, with 6 shards of 3. Power was cut on one machine five times, once while it was cut off; on all four members' machines once; and on all seven once. There were six partitions, three of them one-way. Every promise held, over 169,621 transactions with 91,565 acknowledged commits. The feed was not checked.
