@@ -91,10 +91,38 @@ A table with a partial or expression index was swept by one backend at a time. T
 
 Members on one machine replay a restore's WAL three times. [A patch](variants/restore-replays-once.patch) has the others copy the first, where the WAL is larger than the base backup. Its own test passes. It was set aside: it gives a restore a second path, on which no kill was tested, and helps no cluster of several machines.
 
+## At 2 GB
+
+These are single runs of `test/large` on AMD EPYC, with PostgreSQL 15, 256 MB of buffers and one calm client. The first column had 32 idle cores and one disk of 820 MB/s for all members, on 6a0b8132. The others had eight cores of a busy machine and their files in memory, with the two changes above.
+
+| Seconds; the client's longest wait | Three members, disk | Three, memory | One, memory |
+| --- | --- | --- | --- |
+| Start | 5.6 | | 2.2 |
+| Failover | 0.21 | 0.28 | |
+| Rejoin | 1.1; 0.01 | 1.5; 0.01 | |
+| New copy | 5.4; 0.16 | 5.0; 0.03 | |
+| Base backup | 8.4; 0.14 | | 9.4; 0.06 |
+| Restore | 8.0 | | 5.8 |
+| Split, until both serve | 7.6; 0.33 | | 4.9; 0.16 |
+| Its deletion | 31; 2.7 | | |
+| Two indexes; a vacuum; a scan | | 20; 13; 2.2 | 21; 10; 2.1 |
+
+The rejoining node read 2.2 GB both times. How much of that is the load's WAL, and how much grows with the data, is not known.
+
+| A split of 1 GB, three members on that disk, eight cores, single runs | 90aa9339 | With the changes above |
+| --- | --- | --- |
+| Until both halves serve, s | 11.7 | 8.0 |
+| The deletion, s | 49.7 | 20.2 |
+| `ADD COLUMN` meanwhile, s | 49.7 | 0.9 |
+| The client's p99 during the deletion, ms | 57 | 431 |
+| Its longest wait in the whole split, s | 1.3 | 2.6 |
+
+**That is 2.2 times as fast, and a calm client waits longer than it did.** By [the floor](#the-floor-of-a-deletion), six members write 10 GB, which takes that one disk 13 s. So five times cannot be reached there. The deletion gives way only to 300 transactions a second, and this client made 100 writes and 100 reads.
+
 ## What is left
 
-1. **Measure.** Nothing above 1.2 GB has been run, and the manual has no table. On a quiet machine, run `test/large` with `-megabytes 2000` and `-megabytes 20000`, and with `-tables 5000 -clients 8` on a disk. 20 GB needs 140 GB with three members, or 50 with `-replicas 1`. `-clients 20` makes the work give way, and `-wal` gives the restore much WAL. `SLUICE_TEST_PROGRAM` names an older build to compare with.
-2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables.
+1. **Measure 20 GB.** Two runs had not finished loading after 450 s, as 57 and 72 s for 2 GB would predict. Allow half an hour for `test/large -megabytes 20000`, and 140 GB with three members or 50 with `-replicas 1`. `-tables 5000 -clients 8` has not run on a disk either. `-clients 20` makes the work give way, and `-wal` gives the restore much WAL.
+2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables. With [the patch](variants/syncfs.patch), 24 tests of rewinds, copies and restores pass on ext4. It was set aside untimed, since it also flushes all that a member's neighbours have written.
 3. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
 4. Autovacuum then reads and writes both halves again, which no figure here includes.
 

@@ -13,7 +13,7 @@ All runs in this table had ten cores for the servers, on an idle AMD EPYC with o
 | 30 s | 8,800 | 34; 68 | 851 |
 | 30 s, no guard | 8,800 | 116; 324 | 743 |
 
-The first run's lateness was in 11 stalls. Apart from the kills, the large ones came at 15, 49, 84 and 118 s, and waited for durability. That period is Linux's: a file's dirty pages expire after 30 s, and it looks every 5 s. I did not read that machine's setting.
+The first run's lateness was in 11 stalls. Apart from the kills, the large ones came at 15, 49, 84 and 118 s, and waited for durability. I took that period for Linux's, whose dirty pages expire after 30 s by default. But a later machine of the same kind had that set to ten minutes. So these stalls' trigger is not known, and checkpoints are only the likeliest.
 
 Inside the buffers, a page reaches the kernel through the checkpointer, which has it written at once. Beyond them, backends and replay evict it, and it stays dirty in the kernel's cache. The checkpointer then has little to spread, and its sync writes everything. `cachestat` showed 230 to 370 MB of dirty pages on each member, on a machine where they expire after ten minutes. A checkpoint's sync took 0.9 and 1.5 s there.
 
@@ -36,3 +36,7 @@ A lap comes every 2 s, and not at all on a member that writes nothing. Listing t
 ## What it gains
 
 With 2 shards of 3 at the same load for each, and a lap every 5 s, a member had under 10 MB of dirty pages at nearly every look, where it had 230 to 370. The disk got about 5,400 writes and 33 MB a second, for 4,900 and 30. That machine was too crowded for latencies.
+
+**The main job still does not hold with these buffers.** The first run above was repeated once, with a p99 of 58 and 147 ms and 867 µs a statement. That run is no fair comparison: two loads of 20 GB ran in memory on other cores, and the processors waited 6.9 s for their host in 450 s, where they had waited 0.5. None of its ten listed stalls waited mainly for durability, where four of ten had. Nine waited mainly for the link. Repeat it on an idle machine before anything else.
+
+The next limit is the guard's processor time. In single closed loops the cluster made 14,300 statements a second with it and 21,600 without, and a statement took the shards 555 µs for 352.
