@@ -122,7 +122,7 @@ The rejoining node read 2.2 GB both times. How much of that is the load's WAL, a
 ## What is left
 
 1. **Measure 20 GB.** Two runs had not finished loading after 450 s, as 57 and 72 s for 2 GB would predict. Allow half an hour for `test/large -megabytes 20000`, and 140 GB with three members or 50 with `-replicas 1`. `-tables 5000 -clients 8` has not run on a disk either. `-clients 20` makes the work give way, and `-wal` gives the restore much WAL.
-2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables. With [the patch](variants/syncfs.patch), 24 tests of rewinds, copies and restores pass on ext4. It was set aside untimed, since it also flushes all that a member's neighbours have written.
+2. **Sync a data directory by one `syncfs`.** On a busy disk, 7.8 s of an 11 s rejoining of 60 MB were three rounds of syncing each of 1,300 files. That is probably most of the 21 s with 5,000 tables. With [the patch](variants/syncfs.patch), 23 tests of rewinds, copies and restores pass on ext4. It was set aside untimed, since it also flushes all that a member's neighbours have written.
 3. All three new members copy from the parent's primary, whose link so carries the data three times. Each could copy from another member.
 4. Autovacuum then reads and writes both halves again, which no figure here includes.
 
