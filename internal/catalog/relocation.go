@@ -27,6 +27,24 @@ func (c *Catalog) RelocationObstacle(r *Relation, assigned []string) string {
 	return ""
 }
 
+// KeysNewRows reports whether a trigger may set the shard key of a row that is inserted into a distributed table.
+func (c *Catalog) KeysNewRows(r *Relation) bool {
+	sets := func(t Trigger) bool { return t.On&Insert != 0 && c.triggerChanges(t, r.KeyColumn().Name) }
+	return slices.ContainsFunc(c.Family(r), func(part *Relation) bool { return slices.ContainsFunc(part.Triggers, sets) })
+}
+
+// PlacesNewRows reports whether an insert may leave it to a trigger to give the shard key, and then carry its rows there.
+func (c *Catalog) PlacesNewRows(r *Relation) bool {
+	if r.Kind != Distributed || r.Through != nil || r.KeyColumn().Default != "" || !c.KeysNewRows(r) {
+		return false
+	}
+	bound := func(t Trigger) bool { return t.On&Insert != 0 && c.needsHome(t.Function) }
+	// Consumers of the feed would see the row come and go.
+	return !slices.ContainsFunc(c.Family(r), func(part *Relation) bool {
+		return part.Published || slices.ContainsFunc(part.Triggers, bound) || c.ownRelocationObstacle(part, routine.Table{}) != ""
+	})
+}
+
 func (c *Catalog) ownRelocationObstacle(r *Relation, write routine.Table) string {
 	for _, t := range r.Triggers {
 		switch {

@@ -162,7 +162,10 @@ END $$;
 
 CREATE FUNCTION sluice.misplaced() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM sluice.reject_misplaced(tg_table_name);
+  -- That trigger has evicted the row, or else rejected it.
+  PERFORM sluice.reject_misplaced(tg_table_name) WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_trigger
+    WHERE pg_catalog.oideq(tgrelid, tg_relid) AND tgisinternal AND pg_catalog.chareq(tgenabled, 'O') AND pg_catalog.starts_with(tgname, ' sluice leaves at once'));
+  RETURN NULL;
 END $$;
 
 CREATE FUNCTION sluice.base_type(type oid, modifier integer, OUT base oid, OUT base_modifier integer, OUT is_enum boolean)

@@ -43,7 +43,9 @@ DECLARE
   owner CONSTANT bigint := sluice.text_hash(shard_key);
 BEGIN
   -- An upsert sends a row to the shard of the one in conflict, which may have gone. As in sluice.misplaced, no function can catch this.
-  IF change = 1 AND NOT updated AND sluice.shard_of_hash(owner) <> sluice.own_shard() THEN
+  IF change = 1 AND NOT updated AND sluice.shard_of_hash(owner) <> sluice.own_shard()
+    -- A new row that pg_sluice.leaves_at_once has noted is on its way.
+    AND NOT EXISTS (SELECT FROM sluice.key_notes n WHERE xid = own AND round = pg_sluice.leaving() AND n.subject[3] = n.shown) THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a function or trigger gave a row a shard key that belongs on another shard',
       HINT = 'A function may only write rows with the key that it runs for. Set keys in the statement itself.';
   END IF;

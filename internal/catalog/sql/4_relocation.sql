@@ -1,4 +1,4 @@
--- Rows that an update gives the shard key of another shard; see package relocate. They wait among the notes of
+-- Rows that an update, or the trigger of an insert, gives the shard key of another shard; see package relocate. They wait among the notes of
 -- 4_global_keys.sql, so that none can be left at the commit. They are first leaving, and then evicted.
 
 CREATE FUNCTION pg_sluice.leaving() RETURNS bigint LANGUAGE sql STABLE RETURN -2 * pg_sluice.round();
@@ -53,6 +53,16 @@ BEGIN
   INSERT INTO sluice.key_notes (xid, round, guards, noted, key, owner, shown, subject)
     VALUES (own, pg_sluice.leaving(), first, pg_sluice.moment(), target, hash, encode(image, 'base64'), ARRAY[CASE WHEN NOT stays THEN place::text END, sluice.key_hash(old_key)::text, encode(old_image, 'base64')]);
   RETURN first;
+END $$;
+
+-- The same for a new row that belongs elsewhere, whose old and new images are one. Only a statement's own rows may go.
+CREATE FUNCTION pg_sluice.leaves_at_once(target oid, place tid, image bytea, key anyelement) RETURNS boolean LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_sluice.is_amid_code() THEN
+    PERFORM sluice.reject_misplaced((SELECT relname FROM pg_class WHERE oid = target));
+  END IF;
+  RETURN pg_sluice.leaves(target, place, image, image, key, key);
 END $$;
 
 -- Takes the noted rows out of their tables, and fires nothing but the triggers of global keys. PostgreSQL checks no foreign
@@ -225,6 +235,8 @@ BEGIN
       FROM pg_class c, LATERAL (SELECT * FROM sluice.shard_keys WHERE relation = c.oid OFFSET 0) k WHERE c.oid = ANY (tables) AND relkind = 'r'
     ), wanted AS (
       SELECT relation, concat_ws(' ', ' sluice leaves from', attnum, atttypid, unnamed)::name AS tgname, attname, atttypid, unnamed, NULL::pg_trigger AS first FROM leaves
+      UNION ALL SELECT relation, concat_ws(' ', ' sluice leaves at once', attnum, atttypid)::name, attname, atttypid, NULL, NULL FROM leaves
+      WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgtype & 7 = 7 AND tgfoid <> 'pg_sluice.cue'::regproc OFFSET 0)
       UNION ALL SELECT relation, concat_ws(' ', ' sluice arrives', r.oid, tgconstrindid, tgdeferrable, tginitdeferred)::name, NULL, NULL, NULL, r
       FROM pg_trigger r, LATERAL (SELECT tgrelid) AS child (relation) WHERE tgrelid = ANY (ARRAY(SELECT l.relation FROM leaves l)) AND tgfoid = 'pg_catalog."RI_FKey_check_ins"'::regproc
     ), present AS (
@@ -237,6 +249,10 @@ BEGIN
       PERFORM pg_sluice.drop_trigger(t.oid);
     ELSIF t.attname IS NULL THEN
       PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, 'INSERT', format('pg_sluice.arrives(%L)', (t.first).oid), t.first);
+    ELSIF t.unnamed IS NULL THEN
+      PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, 'INSERT',
+        format('CASE WHEN %s <> sluice.own_shard() THEN pg_sluice.leaves_at_once(NEW.tableoid, NEW.ctid, pg_sluice.row_image(NEW.*), %s(NEW.%I)) END',
+          sluice.row_shard('NEW.' || quote_ident(t.attname), t.atttypid), CASE WHEN (sluice.base_type(t.atttypid, -1)).is_enum THEN 'sluice.enum_label' END, t.attname), NULL);
     ELSE
       PERFORM pg_sluice.add_relocation_trigger(t.relation, t.tgname, CASE WHEN t.unnamed THEN 'UPDATE' ELSE format('UPDATE OF %I', t.attname) END,
         format('CASE WHEN pg_catalog.record_image_ne(ROW(OLD.%I), ROW(NEW.%1$I))

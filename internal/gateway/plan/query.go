@@ -31,6 +31,8 @@ type analysis struct {
 	rewritten, foreign bool
 	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
 	leavesNumbers bool
+	// placesRows says that an INSERT leaves the shard key to a trigger.
+	placesRows bool
 	// assignsParam says that a parameter needs an assignment for which no cast can stand in, and so a known type.
 	assignsParam bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
@@ -222,7 +224,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
 		return everywhere, err
 	}
-	return a.arbitrated != nil || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.arbitrated != nil || a.placesRows || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

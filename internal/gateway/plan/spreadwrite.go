@@ -39,6 +39,10 @@ func (b *builder) planWrite(node *pg.Node) (fragment, error) {
 		return b.try(node, b.writeCopies, b.insertGathered)
 	case kind == catalog.Reference:
 		return b.try(node, b.writeCopies, b.changeByKey)
+	case b.placesRows:
+		f, err := b.try(node, b.distributedWrites(q)...)
+		f.step.Relocates = true
+		return f, err
 	case b.setsKey(bound, q):
 		return b.changeKeys(bound, b.distributedWrites(q))
 	}

@@ -43,6 +43,7 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 		}
 	}
 	if q.Write.GetInsertStmt() != nil {
+		a.placesRows = a.leavesKeyToTrigger(q)
 		if width, known := insertWidth(q); known {
 			return a.fillDefaults(q, width)
 		}

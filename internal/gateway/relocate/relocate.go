@@ -1,4 +1,4 @@
-// Package relocate carries the rows whose shard keys an update has changed to their new shards.
+// Package relocate carries the rows whose shard keys an update has changed, or the trigger of an insert has set, to their new shards.
 //
 //  1. The update runs as written on each row's old shard, so its triggers, policies, rights and cascades are PostgreSQL's own.
 //  2. A hidden trigger, which fires before all others, evicts the rows that now belong elsewhere.
@@ -46,6 +46,9 @@ type row struct {
 // stays says that its new key is on the same shard, so that it counts only for swaps.
 func (r row) stays() bool { return r.text == "" }
 
+// isNew says that it has been inserted on the shard that it leaves, where no other transaction has seen it.
+func (r row) isNew() bool { return r.from == r.to && !r.stays() }
+
 // Carry stores the rows that some shards have evicted.
 func (c Carrier) Carry(shards []int) error {
 	rows, err := c.take(shards)
@@ -61,7 +64,9 @@ func (c Carrier) Carry(shards []int) error {
 	left, arrived := map[int][]row{}, map[int][]row{}
 	for _, r := range rows {
 		from, to := c.Catalog.Ranges.Shard(r.from), c.Catalog.Ranges.Shard(r.to)
-		left[from], arrived[to] = append(left[from], r), append(arrived[to], r)
+		if arrived[to] = append(arrived[to], r); !r.isNew() {
+			left[from] = append(left[from], r)
+		}
 	}
 	var parts []txn.Statement
 	for _, shard := range slices.Sorted(maps.Keys(left)) {

@@ -88,7 +88,7 @@ func (c Carrier) checkSwaps(rows []row) error {
 		each := func(list func(row) []value, do func(value, handover.Turn, int)) {
 			for i, r := range rows {
 				for key, v := range list(r) {
-					if r.table == table && v.hash != 0 && pairs < maxHandovers {
+					if r.table == table && !r.isNew() && v.hash != 0 && pairs < maxHandovers {
 						v.hash += uint64(key)
 						do(v, handover.Turn{Shard: uint32(c.Catalog.Ranges.Shard(r.from)), At: uint32(i)}, key)
 					}
