@@ -43,6 +43,8 @@ A view that calls such a function for other shards' keys is taken apart, so that
 
 `ON DELETE SET NULL` on a shard key was refused, though an action across shards could already move its rows. Such a key is now the gateway's. So is one from a reference table to a distributed one, without an action: each copy notes its rows, and a parent's children are sought on shard 0.
 
+A trigger may set a shard key that its `INSERT` leaves out. The row is stored on the shard of NULL, and carried on as after an `UPDATE`. An insert that gives a key keeps its one round trip, and is refused if the trigger sends the row elsewhere: most such triggers only fill a key that is missing, and all inserts would pay for the rest.
+
 A view that hides the shard key gets a column that stands for it, so that the write goes to all shards. A step that would print that column is refused, and during a split the write waits for the deletion.
 
 ## River and pg-boss
@@ -61,5 +63,7 @@ The counts include the tests that only hold others. Next, run all three in full 
 
 | Gap | What it needs |
 | --- | --- |
-| A trigger that sets the shard key; `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. Moving the row afterwards, as for `UPDATE`, would serve the first. |
+| `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. |
+| `TRUNCATE`, `REFRESH` or other DDL beside distributed rows in code | DDL as a call, with the catalog changing amid a statement. It would close four of the everyday cases. |
+| A function with `BEGIN ATOMIC` or `RETURN` that needs other shards | Its body is stored parsed, so it can be given no calls. The gateway could send that body as one call in the function's place. |
 | Other changes of roles in a block | Its code could use `CREATEROLE` before Sluice has checked what it did. A block that only reads `pg_roles` and creates roles has no such code, and runs as `CREATE ROLE` does. |

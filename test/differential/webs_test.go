@@ -22,24 +22,36 @@ type web struct {
 	shardKeys [webTables]string
 	// tangled adds triggers that log each change, MERGE, and statements of several writes.
 	tangled bool
+	// counted adds triggers that log each statement.
+	counted bool
 }
 
-func TestWebsOfKeys(t *testing.T)   { onClusters(t, "w", *statements/2, webs(false)) }
-func TestWebsOfWrites(t *testing.T) { onClusters(t, "x", *statements/2, webs(true)) }
+func TestWebsOfKeys(t *testing.T)   { onClusters(t, "w", *statements/2, webs(web{})) }
+func TestWebsOfWrites(t *testing.T) { onClusters(t, "x", *statements/2, webs(web{tangled: true})) }
 
-func webs(tangled bool) workload {
+//test:search
+func TestWebsOfStatementTriggers(t *testing.T) {
+	onClusters(t, "y", *statements/2, webs(web{tangled: true, counted: true}))
+}
+
+func webs(kind web) workload {
 	return func(p *pair, _ string) func(*generator, *tally) int {
 		p.both(`CREATE TABLE marks (k int, id int PRIMARY KEY);
 			CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 				BEGIN INSERT INTO marks VALUES (NEW.id, NEW.id % 3); EXCEPTION WHEN unique_violation THEN NULL; END; RETURN NEW; END $$;
 			CREATE TABLE trail (k int, id int, op int);
 			CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-				INSERT INTO trail VALUES (ascii(right(tg_table_name, 1)), coalesce(NEW.id, OLD.id), ascii(tg_op)); RETURN coalesce(NEW, OLD); END $$`)
+				INSERT INTO trail VALUES (ascii(right(tg_table_name, 1)), coalesce(NEW.id, OLD.id), ascii(tg_op)); RETURN coalesce(NEW, OLD); END $$;
+			CREATE FUNCTION count_up() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE ids int := 0; BEGIN
+				IF tg_nargs > 0 THEN SELECT coalesce(sum(id), 0) INTO ids FROM written; END IF;
+				INSERT INTO trail VALUES (-ascii(right(tg_table_name, 1)), ids, ascii(tg_op) + ascii(tg_when)); RETURN NULL; END $$`)
 		p.must(p.sluice, "SELECT create_distributed_table('marks', 'k'), create_distributed_table('trail', 'k')")
 		return func(g *generator, seen *tally) int {
 			seen.schema.Lock()
 			defer seen.schema.Unlock()
-			return p.weave(&web{generator: g, tangled: tangled}, seen)
+			w := kind
+			w.generator = g
+			return p.weave(&w, seen)
 		}
 	}
 }
@@ -63,6 +75,15 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 	for i := 0; i < webTables && w.tangled; i++ {
 		if w.chance(30) {
 			both(fmt.Sprintf("CREATE TRIGGER trace %s ON t%d FOR EACH ROW EXECUTE FUNCTION trace()", pick(w.generator, "AFTER INSERT OR UPDATE OR DELETE", "AFTER DELETE", "BEFORE DELETE"), i))
+		}
+	}
+	for i := 0; i < webTables && w.counted; i++ {
+		when := pick(w.generator, "AFTER INSERT OR UPDATE OR DELETE ON t%d EXECUTE FUNCTION count_up()", "BEFORE INSERT OR UPDATE OR DELETE ON t%d EXECUTE FUNCTION count_up()",
+			"AFTER INSERT ON t%d REFERENCING NEW TABLE written EXECUTE FUNCTION count_up(rows)", "AFTER DELETE ON t%d REFERENCING OLD TABLE written EXECUTE FUNCTION count_up(rows)")
+		// A transition table is refused beside an action across shards.
+		if sql := "CREATE TRIGGER count " + fmt.Sprintf(when, i); w.chance(50) && !p.run(p.sluice, statement{sql: sql}).refused() {
+			p.must(p.plain, sql)
+			history = append(history, sql)
 		}
 	}
 	contents = append(contents, "SELECT -1, id, 0, 0, 0, 0, 0 FROM marks", "SELECT -2, k, id, op, count(*), 0, 0 FROM trail GROUP BY k, id, op")

@@ -90,3 +90,33 @@ UPDATE users SET credits = 1 WHERE email = 'u2'
 UPDATE users SET credits = 1 WHERE email = 'none'
 UPDATE users SET email = email
 SELECT nextval('log_n_seq')
+
+-- Statements that name no shard, on partitions, with columns of any kind, and by a role that may only write.
+CREATE TYPE mood AS ENUM ('low', 'high')
+CREATE DOMAIN small AS int CHECK (VALUE < 100)
+CREATE TABLE events (k int, gone int, t mood, n small, twice int GENERATED ALWAYS AS (k * 2) STORED, tags text[], day date, doc jsonb) PARTITION BY RANGE (k)
+ALTER TABLE events DROP gone
+CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (0) TO (5)
+CREATE TABLE events_rest PARTITION OF events DEFAULT
+sluice: SELECT create_distributed_table('events', 'k')
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+ INSERT INTO log (said) SELECT concat(tg_op, ' ', jsonb_agg(r ORDER BY k), ' ', max(t), ' ', (SELECT count(*) FROM events)) FROM changed r; RETURN NULL; END $$
+CREATE TRIGGER added AFTER INSERT ON events REFERENCING NEW TABLE changed EXECUTE FUNCTION keep()
+CREATE TRIGGER removed AFTER DELETE ON events REFERENCING OLD TABLE changed EXECUTE FUNCTION keep()
+DELETE FROM log
+CREATE ROLE event_writer
+GRANT event_writer TO CURRENT_USER
+GRANT USAGE ON SCHEMA statement_triggers TO event_writer
+GRANT INSERT ON events TO event_writer
+SET ROLE event_writer
+SET datestyle = 'SQL, DMY'
+INSERT INTO events (k, t, n, tags, day, doc) VALUES (1, 'high', 1, '{a,NULL,""}', '2024-02-03', '{"a": "}"}'), (4, 'low', NULL, '{}', NULL, 'null'), (7, NULL, 3, NULL, NULL, NULL)
+RESET datestyle
+RESET ROLE
+INSERT INTO events (k) SELECT unnest($1::int[]) with {}
+DELETE FROM events WHERE k = NULL
+DELETE FROM events WHERE k = ANY ($1::int[]) with {}
+DELETE FROM events WHERE k = 1 AND k = 4
+DELETE FROM events_low WHERE k = 4
+DELETE FROM events
+SELECT said FROM log ORDER BY n
