@@ -31,6 +31,8 @@ It does not work after autocommit, since the backend has gone. That needs the no
 
 A view that calls such a function for other shards' keys is taken apart, so that its calls can be handed to the gateway. In `FROM` a function stands in that returns the gateway's rows. An `INSERT` that an `INSTEAD OF` trigger does was refused only because the view's tables were counted as written.
 
+A body with `RETURN` or `BEGIN ATOMIC` is stored parsed, so it can be given no calls. Replacing it with a text would lose what it is for, which is to follow renamed columns. So a use of the function is a call, whose statement has the body in the function's place. Its arguments are parameters by then, and so are computed once. That serves only one query for one value.
+
 ## What belongs to the session
 
 | Gap | Mechanism | Why so |
@@ -65,5 +67,4 @@ The counts include the tests that only hold others. Next, run all three in full 
 | --- | --- |
 | `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. |
 | `TRUNCATE`, `REFRESH` or other DDL beside distributed rows in code | DDL as a call, with the catalog changing amid a statement. It would close four of the everyday cases. |
-| A function with `BEGIN ATOMIC` or `RETURN` that needs other shards | Its body is stored parsed, so it can be given no calls. The gateway could send that body as one call in the function's place. |
 | Other changes of roles in a block | Its code could use `CREATEROLE` before Sluice has checked what it did. A block that only reads `pg_roles` and creates roles has no such code, and runs as `CREATE ROLE` does. |

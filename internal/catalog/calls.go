@@ -214,7 +214,7 @@ func (c *Catalog) useCalls(u *Usage, f *Function) {
 			u.unfit = "may change a setting in a statement that uses other shards"
 		}
 		for _, g := range c.calledBy(site) {
-			if g.Reach == Unknown {
+			if g.Reach == Unknown && !g.RunsAsQuery() {
 				u.unfit = "calls " + g.Name + ", which " + g.why
 			}
 		}

@@ -9,3 +9,5 @@ Found by reading, after a tester had asked which keys such a step claims. No rel
 **Fix.** The step claims all keys.
 
 **Test.** `TestAMergeOffTheShardKeyConflictsWithReadersOfAllItsMatches` in `test/sql`.
+
+**Siblings.** The other new writes were read for the same two faults, and none was found. The steps of one write join their keys, and their text is sifted as a whole. A join's locks go by listed rows, whose unique index no stray can share. An upsert claims all keys once it has met a row. `TestWritesClaimAllTheirKeys` and `TestWhatAWriteSetsOffMissesStrays` try them.

@@ -66,7 +66,10 @@ func (q *Query) tryFar(refusal error) error {
 	return farRefusal{refusal, p}
 }
 
-// farFunctions returns all that a node may call, if one of them stays with its key, or is for a session's lock.
+// needsCall reports whether a node calls a function that no shard can run by itself.
+func (s source) needsCall(n *pg.Node) bool { return isSessionLock(n) || s.runAsQuery(n) != nil }
+
+// farFunctions returns all that a node may call, if one of them stays with its key, or the node needsCall.
 func (s source) farFunctions(n *pg.Node) []*catalog.Function {
 	call := n.GetFuncCall()
 	if call == nil {
@@ -74,7 +77,7 @@ func (s source) farFunctions(n *pg.Node) []*catalog.Function {
 	}
 	schema, name := tree.Name(call.Funcname)
 	candidates := s.catalog.Candidates(s.path, schema, name, len(call.Args))
-	if !isSessionLock(n) && !slices.ContainsFunc(candidates, func(f *catalog.Function) bool { return f.Reach == catalog.OneKey }) {
+	if !s.needsCall(n) && !slices.ContainsFunc(candidates, func(f *catalog.Function) bool { return f.Reach == catalog.OneKey }) {
 		return nil
 	}
 	return candidates
@@ -107,14 +110,14 @@ func (a *analysis) canCallFar() bool {
 		functions := a.farFunctions(n)
 		if call := loneFunction(n); isFar(call) {
 			inFrom[call] = true
-			return isSessionLock(call) || !a.canCallForRows(a.farFunctions(call))
+			return a.needsCall(call) || !a.canCallForRows(a.farFunctions(call))
 		}
 		unfit := func(f *catalog.Function) bool {
 			result := a.catalog.TypeByOID(a.catalog.BaseType(f.Result))
 			scalar := a.catalog.TypeName(f.Result).Name != "" && (result == nil || result.Kind != catalog.Composite)
 			acts := f.ReturnsVoid() && f.Volatility == catalog.Volatile
 			alike := f.Volatility == functions[0].Volatility && f.ReturnsVoid() == functions[0].ReturnsVoid()
-			return f.Declared || f.KeyArgument == 0 || a.catalog.KeyRow(f) != nil || slices.ContainsFunc(n.GetFuncCall().Args, tree.IsStar) ||
+			return f.Declared || a.runAsQuery(n) == nil && (f.KeyArgument == 0 || a.catalog.KeyRow(f) != nil) || slices.ContainsFunc(n.GetFuncCall().Args, tree.IsStar) ||
 				f.Aggregate || f.Sets != nil || f.SetsConstraints || !alike || !inFrom[n] && (f.ReturnsSet || !acts && (!scalar || f.ReturnsVoid()))
 		}
 		return !isSessionLock(n) && slices.ContainsFunc(functions, unfit) || takesText && n.GetCollateClause() != nil || n.GetRangeFunction() != nil && tree.Any(n, isFar)

@@ -33,6 +33,8 @@ type analysis struct {
 	leavesNumbers bool
 	// placesRows says that an INSERT leaves the shard key to a trigger.
 	placesRows bool
+	// suppliesBody says that a function's query has taken its place, so that no step checks the right to call it.
+	suppliesBody bool
 	// assignsParam says that a parameter needs an assignment for which no cast can stand in, and so a known type.
 	assignsParam bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
@@ -55,10 +57,13 @@ type analysis struct {
 func (s source) analyze(node *pg.Node) (*analysis, error) {
 	a := &analysis{source: s, node: node}
 	tree.ShareSources(node)
-	a.rewritten = a.supply(node)
+	var err error
+	if a.rewritten, err = a.supplyBody(node); err != nil {
+		return nil, err
+	}
+	a.rewritten = a.supply(node) || a.rewritten
 	a.rewritten = a.sumEstimates(node) || a.rewritten
 	a.rewritten = showOwnText(node) || a.rewritten
-	var err error
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
 	}
@@ -86,7 +91,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 			return nil, err
 		}
 	}
-	a.callsFar = a.callsFar || tree.Any(node, isSessionLock) && a.canCallFar()
+	a.callsFar = a.callsFar || tree.Any(node, a.needsCall) && a.canCallFar()
 	if a.rewritten = a.rewritten || a.callsFar; a.callsFar && !a.canCallFar() {
 		return nil, errKeyedCall
 	} else if a.callsFar {
@@ -224,7 +229,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
 		return everywhere, err
 	}
-	return a.arbitrated != nil || a.placesRows || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.arbitrated != nil || a.placesRows || a.suppliesBody || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

@@ -220,6 +220,11 @@ func (b *builder) build(s source, earlier *builder) (*physical.Program, error) {
 	if err := b.survey(); err != nil {
 		return nil, err
 	}
+	if b.suppliesBody {
+		if err := b.checkOriginal(); err != nil {
+			return nil, err
+		}
+	}
 	if !b.rewritten && copyOut == nil {
 		b.rendered = &rendering{Step: b.asWritten(), node: node}
 	}

@@ -121,7 +121,7 @@ func (s source) addCall(t *traits, call *pg.FuncCall) {
 		t.varies, t.shardZero = true, true
 	}
 	for _, f := range s.catalog.Candidates(s.path, schema, name, len(call.Args)) {
-		if s.callsFar && f.Reach == catalog.OneKey {
+		if s.callsFar && (f.Reach == catalog.OneKey || s.runAsQuery(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) != nil) {
 			f = s.catalog.AsCall(f)
 		} else if s.callsFar && isSessionLock(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}) {
 			f = s.asCalledLock(f)
