@@ -57,6 +57,7 @@ func (a *analysis) supplyBody(node *pg.Node) (bool, error) {
 	for i := 0; i < len(arguments) && f.Strict; i++ {
 		value = tree.Expr("CASE WHEN pg_catalog.num_nulls($1) OPERATOR(pg_catalog.=) 0 THEN $2 END", tree.Clone(arguments[i]), value)
 	}
-	call.Node, a.suppliesBody = value.Node, true
-	return true, nil
+	both, err := tree.Print(tree.Node(tree.Query([]*pg.Node{tree.Target("", call), tree.Target("", value)})))
+	call.Node, a.bodyCheck = value.Node, "EXPLAIN (COSTS OFF) "+both
+	return true, err
 }

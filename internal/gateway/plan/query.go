@@ -33,8 +33,8 @@ type analysis struct {
 	leavesNumbers bool
 	// placesRows says that an INSERT leaves the shard key to a trigger.
 	placesRows bool
-	// suppliesBody says that a function's query has taken its place, so that no step checks the right to call it.
-	suppliesBody bool
+	// bodyCheck is set if a function's query has taken its place. It needs the rights to both, and runs nothing.
+	bodyCheck string
 	// assignsParam says that a parameter needs an assignment for which no cast can stand in, and so a known type.
 	assignsParam bool
 	// filled are the rights that it takes to spell out defaults, in tables that have grants on columns.
@@ -229,7 +229,7 @@ func (a *analysis) mustSpread() (bool, error) {
 	if everywhere, err := a.checkReferenceLocks(); everywhere || err != nil {
 		return everywhere, err
 	}
-	return a.arbitrated != nil || a.placesRows || a.suppliesBody || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
+	return a.arbitrated != nil || a.placesRows || a.bodyCheck != "" || a.filled != nil || a.assignsParam || slices.ContainsFunc(a.bound.Tables, a.locksCopies) || a.rewritten && a.takesViewsApart(a.node), nil
 }
 
 func (a *analysis) roams() bool {

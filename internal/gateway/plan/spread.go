@@ -220,11 +220,7 @@ func (b *builder) build(s source, earlier *builder) (*physical.Program, error) {
 	if err := b.survey(); err != nil {
 		return nil, err
 	}
-	if b.suppliesBody {
-		if err := b.checkOriginal(); err != nil {
-			return nil, err
-		}
-	}
+	b.check = cmp.Or(b.check, b.bodyCheck)
 	if !b.rewritten && copyOut == nil {
 		b.rendered = &rendering{Step: b.asWritten(), node: node}
 	}

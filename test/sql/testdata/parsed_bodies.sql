@@ -5,9 +5,9 @@ sluice: SELECT create_distributed_table('items', 'k'), create_distributed_table(
 INSERT INTO items SELECT g, g % 4, g, 'n' || g FROM generate_series(1, 30) g
 INSERT INTO products SELECT generate_series(0, 5)
 CREATE FUNCTION sold(p int) RETURNS bigint LANGUAGE sql STABLE RETURN (SELECT sum(qty) FROM items WHERE product = p)
-CREATE FUNCTION above(qty int, int) RETURNS int LANGUAGE sql STRICT RETURN qty + $2 * (SELECT count(*) FROM items WHERE items.qty > coalesce(above.qty, 0))
+CREATE FUNCTION above(qty int, times int) RETURNS int LANGUAGE sql STRICT RETURN qty + times * (SELECT count(*) FROM items WHERE items.qty > coalesce(above.qty, 0))
 CREATE FUNCTION last_note(prefix text) RETURNS text LANGUAGE sql STABLE BEGIN ATOMIC SELECT prefix || note FROM items WHERE prefix <> '' ORDER BY qty DESC; END
-CREATE FUNCTION twice(p int) RETURNS bigint LANGUAGE sql STABLE RETURN 2 * sold(p)
+CREATE FUNCTION twice(int) RETURNS bigint LANGUAGE sql STABLE RETURN 2 * sold($1)
 CREATE FUNCTION reported(p int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'sold ' || sold(p); END $$
 SELECT sold(2), sold(9), sold(NULL), sold($1), twice(1), reported(3) with 3
 SELECT above(25, 100), above(NULL, 1), last_note('x'), last_note('')
@@ -24,8 +24,9 @@ ROLLBACK
 ALTER TABLE items RENAME qty TO amount
 CREATE FUNCTION add_wrongly(bigint, int) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN -1
 CREATE AGGREGATE sum(int) (SFUNC = add_wrongly, STYPE = bigint)
-SET search_path = parsed_bodies, pg_catalog
 SELECT sold(2)
+SET search_path = parsed_bodies, pg_catalog
+refused: SELECT sold(2)
 SET search_path = parsed_bodies
 DROP AGGREGATE parsed_bodies.sum(int)
 CREATE ROLE body_reader

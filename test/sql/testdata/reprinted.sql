@@ -22,8 +22,8 @@ INSERT INTO u VALUES (NULL, true), (false, NULL IS NULL) RETURNING *
 SELECT set_config('app.x', ('2020-01-01'::timestamptz AT TIME ZONE ('Etc/GMT' || '-3'))::text, false)
 CREATE TABLE days (d timestamp) PARTITION BY RANGE (d)
 CREATE TABLE days_past PARTITION OF days FOR VALUES FROM (MINVALUE) TO (CURRENT_DATE::timestamptz AT TIME ZONE ('Etc/GMT' || '-3'))
-sluice: CREATE FUNCTION counted(x int) RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM t WHERE (k = x AND b) IS NOT NULL)
-refused: SELECT counted(1)
+CREATE FUNCTION counted(x int) RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM t WHERE (k = x AND b) IS NOT NULL)
+SELECT counted(1)
 CREATE FUNCTION own(x int) RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM t WHERE k = x AND (a AND b) IS NOT NULL)
 SELECT own(1), own(1)
 
