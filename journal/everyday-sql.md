@@ -63,6 +63,8 @@ The counts include the tests that only hold others. Next, run all three in full 
 
 ## Not built
 
+Of 58 cases of everyday SQL, 41 match PostgreSQL, where the goal was 45. The other 17 are refused.
+
 | Gap | What it needs |
 | --- | --- |
 | `ON CONFLICT` on a column that a trigger sets | The `BEFORE` triggers must run before the row's shard is chosen. |

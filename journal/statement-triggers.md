@@ -20,4 +20,6 @@ A `BEFORE` trigger acts on the shard that asks first. For an `AFTER` trigger eac
 
 **Not built.** `TRUNCATE` runs as DDL, which serves no calls. A trigger may list it, as audit triggers do, and the `TRUNCATE` itself is then refused.
 
+`TestWebsOfStatementTriggers` adds such triggers to the generated webs of keys.
+
 The cost is two round trips for each shard, and has not been timed. These triggers give a table no cues for its rows.
