@@ -28,6 +28,12 @@ A plain insert also asks for its notes in its own batch. An update does not: a s
 
 **No gain in throughput.** With 8 clients on 3 shared cores, an insert under 2 unique and 2 foreign keys takes 26 times PostgreSQL's time and 19 times its CPU (one run), where the last release took 28 and 16 times on other cores. That load is bound by CPU, and waves save only round trips. They were not timed over a slow network.
 
+## How far it is checked
+
+The generated webs of keys, writes and statement triggers ran 10,960 statements on seeds 1 to 4, mostly on three shards. Half of them compare the tables' contents. None differed from PostgreSQL, and about 3% were refused. The goal was 100,000: a crowded machine ran about 15 a second, even with `-web-steps 300`.
+
+One refusal gives the wrong reason. An upsert on a global key, fed by a write in `WITH` that changes a key, was told that a trigger had misplaced its row. Its cause was not sought.
+
 ## What is not done
 
 The plan was one queue that also runs the keys within shards, whenever a write has both an action and a key across shards. A setting would switch PostgreSQL's own triggers off for that statement. That would replace `overtaken.go`, `paths.go`, `Overtaking`, `Link` and `agenda.ahead`, and close `action-is-checked-early`. It is not built, so each shard's own queue, the agenda, the turns of calls and the deferred events are still apart.
