@@ -25,6 +25,15 @@ func TestDistributeKeepsEveryValue(t *testing.T) {
 	s.refuses("SELECT create_distributed_table('u', 'v')", "SELECT create_distributed_table('u', 'f')", "SELECT create_distributed_table('u', 'k', 'range')")
 }
 
+func TestAKeyOfAnUnfitTypeIsRefusedBesideTriggers(t *testing.T) {
+	s := begin(t)
+	s.RunEach("CREATE TABLE early (f numeric[]); CREATE TABLE reached (f numeric[])",
+		"CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO reached VALUES (NEW.f); RETURN NEW; END'",
+		"CREATE TRIGGER copy_row BEFORE INSERT ON early FOR EACH ROW EXECUTE FUNCTION copy_row()")
+	s.refuses("SELECT create_distributed_table('early', 'f')", "SELECT create_distributed_table('reached', 'f')")
+	s.Run("DROP FUNCTION copy_row CASCADE")
+}
+
 func TestDistributeFromAnOlderSnapshot(t *testing.T) {
 	a := begin(t)
 	b := open(t, 1)

@@ -188,6 +188,14 @@ END $$;
 CREATE FUNCTION sluice.row_shard(key text, type oid) RETURNS text LANGUAGE sql STABLE
   RETURN format(CASE WHEN (sluice.base_type(type, -1)).is_enum THEN 'sluice.shard_of(sluice.enum_label(%s))' ELSE 'sluice.shard_of(%s)' END, key);
 
+-- Makes a trigger whose condition has sluice.row_shard. That comes before the gateway has judged the type of a new shard key.
+CREATE FUNCTION pg_sluice.create_hashing_trigger(statement text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE statement;
+EXCEPTION WHEN undefined_function THEN
+  PERFORM sluice.refuse('a column of this type cannot be a shard key', 'Use an integer, numeric, text, citext, uuid, enum, date, timestamp, boolean or bytea column.');
+END $$;
+
 -- Rows that the gateway routes need no check. So only a table into which users' code can insert gets a
 -- hidden trigger that checks each new row's shard. It is named after the key's type, and replaced when that changes.
 -- Its name sorts before those of foreign keys' triggers, which would report a missing parent.
@@ -237,8 +245,8 @@ BEGIN
       EXECUTE format('DROP TRIGGER %I ON %s', g.tgname, g.relation);
       CONTINUE;
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (%s <> %s) EXECUTE FUNCTION sluice.misplaced()',
-      g.tgname, g.relation, sluice.row_shard('NEW.' || quote_ident(g.attname), g.atttypid), sluice.own_shard());
+    PERFORM pg_sluice.create_hashing_trigger(format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (%s <> %s) EXECUTE FUNCTION sluice.misplaced()',
+      g.tgname, g.relation, sluice.row_shard('NEW.' || quote_ident(g.attname), g.atttypid), sluice.own_shard()));
     UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = g.relation AND tgname = g.tgname RETURNING oid INTO guard;
     -- The guard must not stand in the way of ALTER COLUMN.
     DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = guard AND deptype = 'n';

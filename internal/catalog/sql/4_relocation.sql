@@ -200,10 +200,15 @@ END $$;
 CREATE FUNCTION pg_sluice.add_relocation_trigger(target regclass, name name, event text, condition text, first pg_trigger) RETURNS void
   LANGUAGE plpgsql AS $$
 DECLARE
+  statement CONSTANT text := format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION pg_sluice.%I()',
+    name, event, target, condition, CASE WHEN first.oid IS NULL THEN 'evict' ELSE 'check_parent' END);
   made oid;
 BEGIN
-  EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION pg_sluice.%I()',
-    name, event, target, condition, CASE WHEN first.oid IS NULL THEN 'evict' ELSE 'check_parent' END);
+  IF event = 'INSERT' AND first.oid IS NULL THEN
+    PERFORM pg_sluice.create_hashing_trigger(statement);
+  ELSE
+    EXECUTE statement;
+  END IF;
   UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
   -- It must not stand in the way of ALTER COLUMN.
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';

@@ -57,5 +57,5 @@ SELECT sum(pg_relation_size(format('%I.%I', schemaname, tablename))) > 1.7e6 FRO
 CREATE VIEW bulk AS SELECT pg_table_size('big') > 1.7e6 AS large, pg_database_size(current_database()) > 1.7e6 AS larger
 TABLE bulk
 CREATE FUNCTION size_of(t regclass) RETURNS bigint LANGUAGE sql RETURN pg_table_size(t)
-refused: SELECT size_of('big')
+SELECT size_of('big') = pg_table_size('big'), size_of('big') > 1.7e6
 refused: SELECT pg_relation_size('big', 'fsm')
