@@ -1,6 +1,6 @@
-# CI on two cores
+# CI
 
-CI must finish in 15 minutes on two cores, from a cold cache. Each figure here is one run, pinned to two cores of a busy 32-core machine whose disk was shared. Debian's packages were already installed.
+CI now has 32 cores and two tiers, and [every run](#every-run) is listed at the end. The first sections are from when it had to finish in 15 minutes on two cores, from a cold cache. Each figure here is one run, pinned to two cores of a busy 32-core machine whose disk was shared. Debian's packages were already installed.
 
 | Run | Time |
 | --- | --- |
@@ -132,6 +132,10 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, bd67681b | 24 of its processors, with other tests on the rest | 18 min 14 s | | none |
 | Gate, 343daae3 | | stopped in its first minute, for [a bug found by reading](bugs/merge-hides-its-other-matches.md) | | |
 | Gate, 93b3aaab | the same, idle | 12 min 5 s | | none |
+| Deep, 93b3aaab; stopped with the drawn DDL unfinished | the same, idle | 21 min | | [A data race](bugs/log-is-closed-under-a-reader.md), and [a false 23503](bugs/restrict-fires-before-cascade-in-with.md) |
+| Gate, a9cda2f1 | the same, idle but for compilers | 13 min 18 s | 14,700 | `TestEveryOperationExplainsEachOfItsSteps`, outdated by a change to `EXPLAIN` |
+| Gate, c95abcc1 | the same, while its host stole up to 15% and its disk was nearly full | 26 min 23 s | 22,700 | none |
+| Gate, 0496809a, with the weights of a9cda2f1's run | the same, idle | 14 min 44 s | 14,100 | `TestScripts/views`, whose refusal had been lifted, and `TestDistributeKeepsEveryValue`, for [a real bug](bugs/unfit-key-beside-trigger.md) |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

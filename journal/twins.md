@@ -83,6 +83,8 @@ The first version, with `pgbench` on four unreplicated shards, at a load of abou
 
 The pause grew with the size. Those runs dropped the old files in the switch, and `COMMIT PREPARED` removes files before it lets go of its locks. They now go in a transaction of their own. The next run had two shorter pauses and two longer ones, so on this machine that gain is not shown. We have not found where those two fell.
 
+One run had 10 million rows, on 6a0b8132, with six cores that up to five other clusters shared. The table was distributed in 809 s and got another key in 820 s, and the slowest transactions took 1.46 and 2.21 s. The books, trigger, policy and rights were checked after the first. It was stopped for lack of time during the third move, so the subscriber was never compared. **So a pause under 2 s at that size is not shown.**
+
 The present version's figures are in [the manual](../docs/placement.md). With other work crowding the same three cores, 2 million rows were distributed in 155 s, and the slowest transaction took 1.5 s. Two such runs at once, of 20,000 rows, had 1.6 to 2.3 s. What the gateway's hashing and the dropped index gain by themselves is not measured.
 
 ## Checks

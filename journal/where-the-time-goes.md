@@ -212,6 +212,31 @@ A sixth set ran 6ed58a5c at 150,000/s for 50 s each, in this order. The last thr
 
 The machines' windows now narrow only beyond a round trip of 25 ms, and the longer epochs are gone. What does the whole main job serve with that? And would wider windows serve more? Variants that take turns every ten seconds can tell that through stolen time.
 
+A seventh set ran c95abcc1. Every answer and invariant checked out in both runs.
+
+| Ten minutes at 150,000/s, with two kills | c95abcc1 | The fifth set, above |
+| --- | --- | --- |
+| Goodput | **99,200** | 123,200 |
+| Refused, abandoned | 24%, 10% | 16%, 0.07% |
+| Median from the intended start, single-shard | 15 s | 89 ms |
+| Median of those admitted, at the worst client | 99 ms | |
+| Time stolen from members, gateways and clients, % | 13, 14, 17 | 11 from members |
+| Members' machines that lost over a fifth | 4 | |
+| µs a statement | 761 | 593 |
+| Wait for admission, single-shard and multi-shard, ms | 145, 263 | 29, 41 |
+
+**That is the worst ten minutes of this design, and how much of it is the machines' is not known.** A statement cost 28% more, as in the sixth set's worse runs of the older code. What differs in kind is the backlog. Waits for admission kept the sessions busy, so the clients fell 15 s behind and gave transactions up. A gate that is offered half as much again as it serves should refuse sooner.
+
+The same machines then ran 240 s of `variants/trip-target-turns.patch`, without each turn's first three seconds.
+
+| Variant | Mean goodput | Range of its 8 or 9 turns | Abandoned a second |
+| --- | --- | --- | --- |
+| As built, 25 ms | 112,900 | 92,600 to 123,200 | 71 |
+| The former 10 ms | 101,400 | 82,600 to 110,900 | 4,800 |
+| Windows with twice the floor | 114,800 | 99,200 to 131,100 | 9,300 |
+
+So 25 ms gains about 11% by itself, and is not what lost the ten minutes. Wider windows gain nothing that these turns can tell. They always followed the 10 ms and inherited its backlog, so their abandoned transactions say little.
+
 ## Not explained, and not measured
 
 - In the ten minutes, 996 outcomes stayed unknown to their clients, beside 14,178 lookups. A client waits a minute for an answer, and the slowest transaction took 100 s. So lookups may starve at a congested shard.
