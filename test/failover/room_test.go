@@ -203,6 +203,8 @@ func TestPublishedTableIsDeletedFromSpentDisks(t *testing.T) {
 	for last := 20; last < 1200; last += 10 {
 		d.Run("DELETE FROM events WHERE id <= %d", last)
 	}
+	// The deletions' WAL may have made the primary hand over to a member with more room.
+	direct = testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0)))
 	// It would copy the rows that some snapshot can still see.
 	direct.Await("0", "SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) > age('%s'::xid8::xid)", direct.Run("SELECT pg_snapshot_xmax(pg_current_snapshot())"))
 	d.Run("VACUUM FULL events")
