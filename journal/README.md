@@ -139,6 +139,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [promises](promises.md) | What did clients that share no code with Sluice find? |
+| | [last-check](last-check.md) | Do the promises hold on the last commit? |
 | | [regression-tests](regression-tests.md) | What do PostgreSQL's own tests find? |
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |
 | | [simulation](simulation.md) | What does a simulation of the real state machines find? |
