@@ -136,7 +136,8 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, a9cda2f1 | the same, idle but for compilers | 13 min 18 s | 14,700 | `TestEveryOperationExplainsEachOfItsSteps`, outdated by a change to `EXPLAIN` |
 | Gate, c95abcc1 | the same, while its host stole up to 15% and its disk was nearly full | 26 min 23 s | 22,700 | none |
 | Gate, 0496809a, with the weights of a9cda2f1's run | the same, idle | 14 min 44 s | 14,100 | `TestScripts/views`, whose refusal had been lifted, and `TestDistributeKeepsEveryValue`, for [a real bug](bugs/unfit-key-beside-trigger.md) |
-| Gate, d66cd5fe | the same, idle | 12 min 59 s | 14,600 | `TestPublishedTableIsDeletedFromSpentDisks`. Its deletions nearly filled the primary's disk, which handed over, and that ended the test's own connection to it. The client had no error. The test now asks the primary of the moment. |
+| Gate, d66cd5fe | the same, idle | 12 min 59 s | 14,600 | `TestPublishedTableIsDeletedFromSpentDisks`. Its deletions nearly filled the primary's disk, which handed over, and that ended the test's own connection to it. The client had no error. The test now asks the primary of the moment, and fails if the first one has panicked or left for another reason. |
+| Gate, f4425b7b | | stopped while building, to add that last check | | |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

@@ -197,13 +197,20 @@ func TestPublishedTableIsDeletedFromSpentDisks(t *testing.T) {
 	d.fill(44)
 	d.awaitRefusal("INSERT INTO orders VALUES (1)")
 	d.RunEach("BEGIN", "DELETE FROM events WHERE id <= 10")
-	direct := testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0)))
+	first := d.Primary(t, 0)
+	direct := testcluster.Dial(t, d.SocketDSN(first))
 	direct.Want("t", "SELECT pg_table_size('sluice.feed_rows') < 20000")
 	d.Run("COMMIT")
 	for last := 20; last < 1200; last += 10 {
 		d.Run("DELETE FROM events WHERE id <= %d", last)
 	}
-	// The deletions' WAL may have made the primary hand over to a member with more room.
+	// The deletions' WAL may have made the primary hand over to a member with more room, but must not have stopped it.
+	log, err := os.ReadFile(d.LogFile(first.Name))
+	testcluster.Check(t, err)
+	if has := func(s string) bool { return strings.Contains(string(log), s) }; has("PANIC") || has("No space left") ||
+		d.Primary(t, 0).Term != first.Term && !has("nearly_full=true") {
+		t.Errorf("%s has run out of room, or left while it had some", first.Name)
+	}
 	direct = testcluster.Dial(t, d.SocketDSN(d.Primary(t, 0)))
 	// It would copy the rows that some snapshot can still see.
 	direct.Await("0", "SELECT count(*) FROM pg_stat_activity WHERE age(backend_xmin) > age('%s'::xid8::xid)", direct.Run("SELECT pg_snapshot_xmax(pg_current_snapshot())"))
