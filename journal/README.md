@@ -124,6 +124,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Measuring | [benchmark](benchmark.md) | How was the ticket sale made measurable? |
 | | [roofline](roofline.md) | How far is the main job from its floor, and what did each change gain? |
 | | [main-job-figures](main-job-figures.md) | What rate holds the p99 for minutes, against 55ffa9f? |
+| | [beside-citus](beside-citus.md) | How does 0496809a compare with Citus 13.6 and with earlier builds, run by run? |
 | | [earlier-figures](earlier-figures.md) | How fast were 0.2.0 and the builds up to 93b3aaab, beside Citus and each other? |
 | | [variant-figures](variant-figures.md) | How fast was a build with the speed work that is kept as patches? |
 | | [tail](tail.md) | What makes the main job's p99, and which ways of scheduling lost? |
