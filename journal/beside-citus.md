@@ -4,7 +4,7 @@
 
 What is the highest rate of the main job that holds its p99, for the first version, the last release, this build and a tuned Citus? The goal was 3.5 times Citus. [Benchmarks](../docs/benchmarks.md) has the method.
 
-**The search did not answer it.** The host's speed changed more than the systems differ. The one turn in which both met a like host gives 1.5 in a closed loop and 1.6 at the p99. Nothing here comes near 3.5.
+**The search did not answer it.** The host's speed changed more than the systems differ. The first turns, in which the host was slow for both and worse for Citus, give 1.5 in a closed loop and 1.6 at the p99. Nothing here comes near 3.5.
 
 ## Tuning Citus
 
@@ -29,14 +29,6 @@ Each turn had a fresh cluster, since one takes 9.5 GB of disk. A closed loop of 
 
 | Time | System | Work | Goodput | Single-shard p99, ms | Multi-shard | Held | µs a statement | Stolen, s | Others, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 10:44 | 5634f6e | sale at 1,000 | 1,007 | 11 | 24 | yes | 2,061 | 0.5 | 67 |
-| 10:44 | 5634f6e | sale at 1,000 | 1,060 | 15 | 38 | yes | 1,919 | 0.7 | 76 |
-| 10:45 | 90aa9339 | sale at 1,000 | 946 | 23 | 41 | yes | 2,232 | 0.1 | 72 |
-| 10:45 | 90aa9339 | sale at 1,000 | 980 | 27 | 57 | no | 2,019 | 1.2 | 89 |
-| 10:45 | c95abcc1 | sale at 1,000 | 1,042 | 26 | 52 | no | 2,062 | 0.0 | 95 |
-| 10:45 | c95abcc1 | sale at 1,000 | 976 | 17 | 38 | yes | 1,907 | 0.0 | 92 |
-| 10:46 | Citus | sale at 1,000 | 1,121 | 44 | 90 | no | 1,847 | 0.0 | 94 |
-| 10:46 | Citus | sale at 1,000 | 998 | 33 | 50 | no | 1,719 | 0.0 | 90 |
 | 12:12 | c95abcc1 | sale, closed | 9,963 | 252 | 573 |  | 881 | 1.6 | 95 |
 | 12:12 | c95abcc1 | sale at 5,000 | 5,023 | 67 | 125 | no | 1,055 | 1.4 | 98 |
 | 12:13 | c95abcc1 | sale at 4,200 | 4,209 | 77 | 162 | no | 1,251 | 2.1 | 99 |
