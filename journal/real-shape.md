@@ -107,3 +107,7 @@ No run of ten minutes was made, and 15,000 is not near: 13,000 has 2% late with 
 2. Make exports cheaper. They pass in frames of 32 KiB with a credit for each, and once a reader has blocked, every row goes through the backlog and mostly the disk.
 3. Have a primary teach its idle backends their plans, as [a standby does its spares](warm-failover.md#spare-backends). A `Bind` takes locks there, so the core must know of it.
 4. Give each variant ten kills.
+
+## Ten minutes on the last build
+
+e6a29f07 ran the real shape for 600 s at 11,000/s, with four exports and both kills, on a host that stole 4 s. It served 10,965/s and refused nothing, at 633 µs a statement. The p99 was 36 ms for single-shard transactions and **82 ms** for multi-shard ones, so it does not hold. bd67681b had 25 and 49.7 ms over 300 s. Whether the longer run or the later code makes the difference is not known: the two did not run in turn, and the [writing of evicted pages](writeback.md) was never timed on this shape.
