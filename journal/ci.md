@@ -138,6 +138,7 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, 0496809a, with the weights of a9cda2f1's run | the same, idle | 14 min 44 s | 14,100 | `TestScripts/views`, whose refusal had been lifted, and `TestDistributeKeepsEveryValue`, for [a real bug](bugs/unfit-key-beside-trigger.md) |
 | Gate, d66cd5fe | the same, idle | 12 min 59 s | 14,600 | `TestPublishedTableIsDeletedFromSpentDisks`. Its deletions nearly filled the primary's disk, which handed over, and that ended the test's own connection to it. The client had no error. The test now asks the primary of the moment, and fails if the first one has panicked or left for another reason. |
 | Gate, f4425b7b | | stopped while building, to add that last check | | |
+| Gate, e6a29f07 | the same, idle but for one test and a linter in its first minute | 14 min 50 s | 16,700 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
