@@ -139,6 +139,7 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, d66cd5fe | the same, idle | 12 min 59 s | 14,600 | `TestPublishedTableIsDeletedFromSpentDisks`. Its deletions nearly filled the primary's disk, which handed over, and that ended the test's own connection to it. The client had no error. The test now asks the primary of the moment, and fails if the first one has panicked or left for another reason. |
 | Gate, f4425b7b | | stopped while building, to add that last check | | |
 | Gate, e6a29f07 | the same, idle but for one test and a linter in its first minute | 14 min 50 s | 16,700 | none |
+| Deep, e6a29f07; only its former two failures, and tests of upgrades and old releases | shared with `make check` | 2 min 30 s | 2,200 | `TestRollingUpgrade`, for [an open bug](bugs/export-gets-25p02-in-upgrade.md) |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
