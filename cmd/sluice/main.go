@@ -59,7 +59,7 @@ func rootCommand() *cobra.Command {
 }
 
 // release is the changelog's first section. It ends in -dev while that is unreleased.
-const release = "v0.6.0-dev"
+const release = "v0.7.0-dev"
 
 // version adds the commit, if the program was built from a checkout.
 func version() string {

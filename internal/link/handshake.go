@@ -26,8 +26,8 @@ var ErrTooOld = errors.New("the peer speaks link version")
 // Version is the newest format of what nodes send each other and store, and OldestVersion the oldest that this program
 // can still work with. A link has the lower Version of its two ends. internal/shardwire/testdata has samples of each.
 const (
-	Version       = 8
-	OldestVersion = 8
+	Version       = 9
+	OldestVersion = 9
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 )
 
 // releasedVersion is the link version of the latest release. Raise it with each release.
-const releasedVersion = 7
+const releasedVersion = 8
 
 var update = flag.Bool("update", false, "rewrite the samples of a link version that has not been released")
 

@@ -17,8 +17,8 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-// These are the commits of 0.1.0, 0.2.0, 0.3.0, 0.4.0 and 0.5.0.
-const First, Second, Third, Fourth, Fifth = "388c4e5bdb", "caab299922", "55ffa9f35e", "ab35effb", "90aa9339"
+// These are the commits of 0.1.0, 0.2.0, 0.3.0, 0.4.0, 0.5.0 and 0.6.0.
+const First, Second, Third, Fourth, Fifth, Sixth = "388c4e5bdb", "caab299922", "55ffa9f35e", "ab35effb", "90aa9339", "4b03981b"
 
 // Start starts the cluster with a release's own command.
 func Start(t *testing.T, c *testcluster.Cluster, release string, flags ...string) {
