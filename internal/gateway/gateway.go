@@ -139,7 +139,8 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { stall.Watch(links, stall.Subject{Work: committed}) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
-	level, err := enter(ctx, nodes, topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version})
+	self := topology.Gateway{Name: cfg.Name, Addr: cmp.Or(cfg.Advertise, cfg.Listen), Version: link.Version}
+	level, err := enter(ctx, nodes, &self)
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
@@ -162,6 +163,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,
+		FirstPID: self.FirstPID(), PIDs: topology.RangePIDs,
 		GreetingID: cfg.GreetingID, Limits: cfg.Limits, SlotLag: cfg.SlotLag, Retention: cmp.Or(cfg.Retention, 24*time.Hour),
 	})
 	if err != nil {
@@ -173,8 +175,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Ready != nil {
 		cfg.Ready(*check.Load())
 	}
-	server.Serve(whileAdmitted(ctx, nodes), listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
-	return unlessStopped(ctx, nodes.Current().Level.Admit())
+	server.Serve(whileAdmitted(ctx, nodes, self), listener, cmp.Or(cfg.DrainTimeout, 5*time.Second))
+	return unlessStopped(ctx, mayServe(nodes.Current(), self))
 }
 
 func unlessStopped(ctx context.Context, err error) error {

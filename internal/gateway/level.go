@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/sluicedb/sluice/internal/gateway/admit"
@@ -16,15 +17,18 @@ import (
 	"github.com/sluicedb/sluice/internal/secret"
 )
 
-// enter lists a gateway, unless the cluster's level rules its program out. The first look keeps such a one off the list.
-func enter(ctx context.Context, nodes *topology.Client, self topology.Gateway) (level topology.Level, err error) {
+// enter gives a gateway its pids and lists it, unless the cluster's level rules its program out. The first look keeps such a one off the list.
+func enter(ctx context.Context, nodes *topology.Client, self *topology.Gateway) (level topology.Level, err error) {
 	known, err := nodes.Await(ctx)
 	if err == nil {
 		notable.SetCluster(known.Cluster)
 		err = known.Level.Admit()
 	}
 	if err == nil {
-		err = nodes.RegisterGateway(ctx, self)
+		*self, err = nodes.NumberRun(ctx, known, *self)
+	}
+	if err == nil {
+		err = nodes.RegisterGateway(ctx, *self)
 	}
 	if err != nil {
 		return level, err
@@ -32,14 +36,25 @@ func enter(ctx context.Context, nodes *topology.Client, self topology.Gateway) (
 	return nodes.Admit(ctx)
 }
 
-// whileAdmitted ends with ctx, or when an upgrade has left this gateway behind, as it may one that was forgotten while it was cut off.
-func whileAdmitted(ctx context.Context, nodes *topology.Client) context.Context {
+// mayServe says why a gateway that was forgotten or replaced while it ran must now stop, if it must.
+func mayServe(known *topology.Map, self topology.Gateway) error {
+	if known.SharesPIDs(self) {
+		return errors.New("this gateway was taken off the list, and another now has its pids")
+	}
+	if level := known.Level; level.Committed || level.Next == 0 {
+		return level.Admit()
+	}
+	return nil
+}
+
+// whileAdmitted ends with ctx, or when the gateway may no longer serve.
+func whileAdmitted(ctx context.Context, nodes *topology.Client, self topology.Gateway) context.Context {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil {
 			changed := nodes.Changed()
-			if level := nodes.Current().Level; level.Admit() != nil && (level.Committed || level.Next == 0) {
+			if mayServe(nodes.Current(), self) != nil {
 				return
 			}
 			select {

@@ -30,8 +30,25 @@ func (c Cluster) Append(b []byte, id ID) []byte {
 // Format returns id as clients see it.
 func (c Cluster) Format(id ID) string { return string(c.Append(nil, id)) }
 
-// Parse reads the text form of an id, and reports whether this cluster can have given it.
-func (c Cluster) Parse(s string) (id ID, own bool, err error) {
+// Origin says which cluster has given an id.
+type Origin byte
+
+// An Untagged id is from an earlier release, of this cluster or of any other.
+const (
+	Foreign Origin = iota
+	Untagged
+	Own
+)
+
+// Parse reads the text form of an id.
+func (c Cluster) Parse(s string) (ID, Origin, error) {
 	id, tag, err := parse(s)
-	return id, err == nil && (tag == c.Tag || tag == 0 && c.Older), err
+	switch {
+	case err != nil:
+	case tag == c.Tag:
+		return id, Own, nil
+	case tag == 0 && c.Older:
+		return id, Untagged, nil
+	}
+	return id, Foreign, err
 }

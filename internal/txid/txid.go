@@ -4,8 +4,8 @@
 // expires, so a session may renew it while idle and an id that a pipelining
 // client predicted before the renewal still finds the same outcome.
 //
-// A session's keys form a series. Its name is 87 random bits, which makes it unique in the
-// cluster. 31 of them are the session's pid, which others can see, and the rest are its secret.
+// A session's keys form a series. Its name is the session's pid, which others can see, and a
+// secret of 56 random bits, which also tells it from earlier sessions with that pid.
 package txid
 
 import (
@@ -45,6 +45,14 @@ func NewSeries() Key {
 	_, _ = rand.Read(b[:]) // documented never to fail
 	secret := binary.BigEndian.Uint64(b[8:]) & math.MaxInt64 &^ numberMask
 	return Key{Session: binary.BigEndian.Uint64(b[:8]), Seq: secret | 1}
+}
+
+// NextSeries returns the first key of another series with k's pid. The same stride leads through all secrets before it repeats one.
+func (k Key) NextSeries(stride uint64) Key {
+	const pidBits, secretBits = 31, 56
+	secret := k.Seq>>numberBits<<(64-pidBits) | k.Session>>pidBits
+	secret = (secret + (stride | 1)) % (1 << secretBits)
+	return Key{Session: secret<<pidBits | uint64(k.PID()), Seq: secret>>(64-pidBits)<<numberBits | 1}
 }
 
 // PID returns the pid that clients know k's session by.

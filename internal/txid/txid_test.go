@@ -42,14 +42,32 @@ func TestSeriesAreRandom(t *testing.T) {
 
 func TestAClusterKnowsItsIDs(t *testing.T) {
 	id, fresh, older := ID{Key{5, 17}, 0x2f}, Cluster{Tag: 0xa}, Cluster{Tag: 0xfffffffb, Older: true}
-	for text, owner := range map[string]Cluster{"a0000002f-5-17": fresh, "fffffffb0000002f-5-17": older, "2f-5-17": older, "c0000002f-5-17": {}} {
-		for _, c := range []Cluster{fresh, older} {
-			if got, own, err := c.Parse(text); got != id || own != (c == owner) || err != nil {
-				t.Errorf("%+v reads %s as %v, %v, %v", c, text, got, own, err)
+	for text, want := range map[string][2]Origin{
+		"a0000002f-5-17": {Own, Foreign}, "fffffffb0000002f-5-17": {Foreign, Own}, "2f-5-17": {Foreign, Untagged}, "c0000002f-5-17": {Foreign, Foreign},
+	} {
+		for i, c := range []Cluster{fresh, older} {
+			if got, origin, err := c.Parse(text); got != id || origin != want[i] || err != nil {
+				t.Errorf("%+v reads %s as %v, %v, %v", c, text, got, origin, err)
 			}
 		}
 	}
 	if got := fresh.Format(id); got != "a0000002f-5-17" {
 		t.Errorf("it is written %s", got)
+	}
+}
+
+func TestNextSeries(t *testing.T) {
+	last := Key{Session: 1<<64 - 1<<31 | 77, Seq: 0x7fffff<<40 | 9}
+	for _, c := range []struct {
+		from, want Key
+		stride     uint64
+	}{
+		{Key{77, 5}, Key{1<<31 | 77, 1}, 0},
+		{Key{last.Session, 5}, Key{77, 1<<40 | 1}, 1},
+		{last, Key{2<<31 | 77, 1}, 1<<60 | 3},
+	} {
+		if got := c.from.NextSeries(c.stride); got != c.want {
+			t.Errorf("%x and %x give %x, want %x", c.from, c.stride, got, c.want)
+		}
 	}
 }

@@ -17,6 +17,6 @@ None of the others was built. The name could not follow from the secret either: 
 
 **Fix.** The meta nodes draw a tag of 32 bits before they record the layout. It leads the id's first part, and an id with another tag reads `expired`. An id with none counts only in a cluster that had a layout before it had a tag, so that a transaction in doubt at the upgrade is still answered.
 
-**What is left.** An upgraded cluster cannot tell its own untagged ids from those of another cluster of an earlier release.
+**Untagged ids.** An upgraded cluster cannot tell its own from those of another cluster of an earlier release. At first it took all for its own, and a model that moved one old cluster's dump into another was told `aborted` for a commit. Now an untagged id reads `committed` if a shard has it, and otherwise `expired`. So a client whose transaction failed at an upgrade from 0.5.0 or earlier must look at its rows.
 
 **Tests.** `TestAnIDOfAnotherClusterReadsExpired` in `test/session`, and `TestAClusterOfAnEarlierReleaseOpensWhole` for the old ids.

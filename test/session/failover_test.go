@@ -95,3 +95,24 @@ func TestReplayThatDiverges(t *testing.T) {
 	w.send("d 1", "d 2", "d 3", "c", "S", "Q select count(*) from diverging")
 	w.expect(restart, "Z I", "T", "D 0", "C SELECT 1", "Z I")
 }
+
+// The estimate for the join meets a new schema, and the description that follows it a shard that has lost the transaction.
+func TestAHiddenErrorIsRevealed(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s, migration := c.Session(t, 0), c.Session(t, 0)
+	s.Run(`create table orders (id int, code int); create table shipments (id int, code int, note text); create table exports (id int);
+		select create_distributed_table('orders', 'id'), create_distributed_table('shipments', 'id'), create_distributed_table('exports', 'id');
+		insert into orders select i, i from generate_series(1, 60000) i; insert into shipments select id, code, repeat('.', 50) from orders`)
+	const declare, keyOn = "declare export cursor for select o.id, s.note from orders o join shipments s on s.code = o.code", "select min(i) from generate_series(1, 50) i where sluice.shard_of(i) = %d"
+	first, second := s.Int(keyOn, 0), s.Int(keyOn, 1)
+	s.RunEach("set default_transaction_isolation = 'read committed'", "begin; "+declare+"; commit") // the gateway learns that the join is large
+	s.Run("begin; insert into exports values (%d); select from exports where id = %d", first, second)
+	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
+	c.Heal(t)
+	migration.Run("begin; alter table orders add paid bool; alter table shipments add sent date")
+	declared := s.Start(declare)
+	c.Session(t, 0).Await("t", "select exists (select from pg_locks where not granted)")
+	migration.Run("commit")
+	_, err := declared()
+	testcluster.WantError(t, err, "40001")
+}

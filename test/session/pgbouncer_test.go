@@ -96,6 +96,30 @@ func TestAGreetingHasNoIDByDefault(t *testing.T) {
 			direct.Want(map[string]string{"commit": "committed", "rollback": "aborted"}[end], "select sluice.transaction_outcome('%s')", id)
 		}
 	})
+	t.Run("PgBouncer's next client gets other ids", func(t *testing.T) {
+		dsn := startPgBouncer(t, c)
+		gone := testcluster.Dial(t, dsn)
+		gone.Run("insert into accounts values (9, 0)")
+		noted := gone.ID()
+		testcluster.Check(t, gone.Close(t.Context()))
+		next := testcluster.Dial(t, dsn)
+		next.RunEach("insert into accounts values (9, 0)", "insert into accounts values (9, 0)")
+		direct.Want("committed", "select sluice.transaction_outcome('%s')", testcluster.Later(next.ID(), -1))
+		for n := range 2 {
+			direct.Want("aborted", "select sluice.transaction_outcome('%s')", testcluster.Later(noted, n))
+		}
+	})
+	t.Run("a reset that is sent along keeps the ids", func(t *testing.T) {
+		for _, reset := range [][]string{{"Q discard all"}, {"X discard all", "S"}} {
+			w := dial(t, c.DSNs()[0])
+			w.send("Q")
+			w.until("Z")
+			noted := w.id
+			w.send(append(reset, "Q insert into accounts values (9, 0)")...)
+			w.until("C INSERT")
+			direct.Want("committed", "select sluice.transaction_outcome('%s')", noted)
+		}
+	})
 	for name, example := range examples(t, startPgBouncer(t, c)) {
 		t.Run("the example in "+name, func(t *testing.T) {
 			need(t, example.needs)

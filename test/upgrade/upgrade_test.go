@@ -77,7 +77,11 @@ func opensWhole(t *testing.T, release string) {
 	if after := answers(s, contents); !slices.Equal(after, before) {
 		t.Errorf("the contents were\n%q\nand are\n%q", before, after)
 	}
-	for id, want := range map[string]string{committed: "committed", aborted: "aborted", prepared: "committed"} {
+	unfound := "aborted"
+	if issued, _, _ := strings.Cut(aborted, "-"); len(issued) <= 8 { // it names no cluster, and so may be another's commit
+		unfound = "expired"
+	}
+	for id, want := range map[string]string{committed: "committed", aborted: unfound, prepared: "committed"} {
 		s.Want(want, "SELECT sluice.transaction_outcome('%s')", id)
 	}
 	s.Want("20|60|60", "SELECT (SELECT count(*) FROM late), (SELECT count(*) FROM orders), (SELECT count(*) FROM audit)")

@@ -65,6 +65,7 @@ func (s *session) resolve(p *portal, e *plan.Execute) error {
 	if err := s.runQueue(); err != nil {
 		return err
 	}
+	s.startStatement(p.statement.text, s.executed)
 	s.work.speakFor(p)
 	if err := s.fixTypes(target); err != nil {
 		return withoutPosition(err)

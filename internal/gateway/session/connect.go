@@ -92,22 +92,27 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 	}
 	s.user = startup.User
 	confirmed := make(chan error, 1)
-	go func() { confirmed <- srv.confirmPasswords() }()
+	var current bool
+	go func() {
+		var err error
+		current, err = srv.confirmPasswords()
+		confirmed <- err
+	}()
 	var role *catalog.Role
 	var unsure error
 	accepted, err := srv.config.Gate.Authenticate(conn, startup, func() string {
 		if unsure = <-confirmed; unsure != nil {
 			return ""
 		}
-		if role = srv.config.Schema.Current().Role(s.user); role == nil || !role.ValidUntil.IsZero() && !time.Now().Before(role.ValidUntil) {
-			return ""
-		}
-		return role.Verifier
+		role = srv.config.Schema.Current().Role(s.user)
+		return verifierAt(role, time.Now())
 	})
 	if err != nil {
 		return cmp.Or(unsure, err)
 	}
-	s.userOID = role.OID
+	if s.userOID = role.OID; !current {
+		s.unconfirmed = role.Verifier
+	}
 	s.equip(conn)
 	s.work.held = append(s.work.held, accepted...)
 	if err := s.welcome(startup, role); err != nil {

@@ -66,7 +66,12 @@ func (p *portal) setFormats(formats pgwire.Formats) {
 }
 
 // startCursor starts a portal outside the queue, for rows in the given formats.
-func (s *session) startCursor(p *portal, formats pgwire.Formats) error {
+func (s *session) startCursor(p *portal, formats pgwire.Formats) (err error) {
+	defer func() {
+		if err != nil && p.started {
+			p.fail()
+		}
+	}()
 	switch p.statement.plan.Statement.(type) {
 	case *plan.Query, *plan.Explain:
 	default:
@@ -128,6 +133,9 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	if err != nil {
 		return err
 	}
+	if cursor.failed {
+		return cursor.errCannotRun()
+	}
 	skip, want, forward := cursor.rows.span(f)
 	if !forward && cursor.rows.back == nil {
 		return sqlerr.Unsupported("Declare it SCROLL.", "this cursor can only move forward")
@@ -152,7 +160,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	}
 	s.work.sending = layout{cursor.statement, formats}
 	var n int64
-	err = s.watchPortal(cursor, func() (err error) {
+	err = s.read(cursor, func() (err error) {
 		if !forward {
 			n, err = s.scroll(cursor, f, formats, sink)
 		} else if _, err = cursor.rows.take(skip, discard); err == nil {
@@ -175,8 +183,8 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 
 // prepareFetch has the cursor running and, where that is possible, yielding the wanted formats.
 func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
-	// Under one snapshot, and with no write in between, the query gives the same rows again.
-	again := cursor.started && !cursor.held && cursor.rows.taken == 0 && !sameFormats(cursor, cursor.carried, formats) && s.spellsExactly() &&
+	// A query may give other rows each time, so it starts again only if nobody has seen anything of it.
+	again := cursor.started && !cursor.held && cursor.rows.untouched() && !sameFormats(cursor, cursor.carried, formats) && s.spellsExactly() &&
 		s.level() == txn.RepeatableRead && cursor.writes == s.tx.writes && !mayWrite(cursor.statement.plan) &&
 		s.isCurrent(cursor.statement) && cursor.settings == s.settings.Current
 	switch {

@@ -163,12 +163,20 @@ func (s *session) execute(body []byte) error {
 	switch {
 	case s.tx.failed && !endsFailure(p.statement.plan):
 		return errFailedBlock
+	case p.failed:
+		return p.errCannotRun()
 	case p.started:
 		return s.resume(p, limit)
 	case s.mayReadOtherwise(p):
 		return errSetAfterBind
 	}
-	return s.run(p, limit, false)
+	if err = s.run(p, limit, false); err != nil && p.started {
+		p.fail()
+		if s.portal(name) != p { // a ROLLBACK TO drops its own, and must still be counted
+			remember(s.skippedNames().portals, string(name), s.statementPart(p.statement))
+		}
+	}
+	return err
 }
 
 func (s *session) close(body []byte) error {

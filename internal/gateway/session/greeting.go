@@ -6,6 +6,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 const greetingSetting = "sluice.greeting_id"
@@ -43,3 +44,18 @@ func (s *session) greet() error {
 // repeatID has every answer bring the id until it is used. A pooler keeps the answers to its own statements,
 // such as the reset between two clients, so the first that a client gets may be a later one.
 func (s *session) repeatID() { s.unheard = !s.greeted }
+
+// resetID is for DISCARD ALL, after which a pooler gives the session to its next client. The last one may still hold
+// the id, and those that follow it, so a new series begins. A pooler sends a Query message and waits for the answer.
+// Whoever does not wait is the old client, who has noted or predicted the ids of what it has sent behind.
+func (s *session) resetID() {
+	s.repeatID()
+	if s.greeted || s.handling != 'Q' || s.spent || len(s.reader.Unread()) > 0 || s.replay.behind() || s.inTxn {
+		return
+	}
+	if s.stride == 0 {
+		s.stride = random()
+	}
+	s.id = txid.ID{Key: s.id.NextSeries(s.stride), Issued: s.server.now()}
+	s.attempts, s.renewed, s.refused = 0, false, nil
+}

@@ -36,6 +36,8 @@ type ids struct {
 	renewed bool
 	// greeted says that the greeting had an id. If not, unheard says that the client may still have none.
 	greeted, unheard bool
+	// stride leads from one series to the next. It is drawn at the first reset.
+	stride uint64
 }
 
 var errSeriesEnded error = fatalf("57P01", "terminating connection because it is %d days old", txid.SeriesLife/(24*time.Hour))

@@ -3,9 +3,12 @@ package session
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -20,7 +23,7 @@ var errNoShardAnswers = errors.New("no shard answers")
 
 // confirmPasswords brings the cached catalog up to date, since a password may just have changed. That waits for
 // DDL whose commit is in doubt. Without any shard the cache must do, or nobody could look into the gateway then.
-func (srv *Server) confirmPasswords() error {
+func (srv *Server) confirmPasswords() (current bool, _ error) {
 	limited, cancel := context.WithTimeout(context.Background(), passwordPatience)
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(limited)
@@ -34,14 +37,62 @@ func (srv *Server) confirmPasswords() error {
 	}).Stop()
 	for {
 		if _, err := srv.config.Schema.Refresh(ctx); err == nil {
-			return nil
+			return true, nil
 		}
 		if !alarm.Sleep(ctx, confirmTimeout) {
 			break
 		}
 	}
 	if errors.Is(context.Cause(ctx), errNoShardAnswers) {
+		return false, nil
+	}
+	return false, sqlerr.New("57P03", "the latest passwords cannot be read yet: a change of the schema may be in doubt")
+}
+
+// verifierAt returns what a password must match at the given time, or nothing if none can.
+func verifierAt(role *catalog.Role, at time.Time) string {
+	if role == nil || !role.ValidUntil.IsZero() && !at.Before(role.ValidUntil) {
+		return ""
+	}
+	return role.Verifier
+}
+
+// confirmLogin ends a session that was let in by the cache, if the latest catalog would have kept it out.
+func (s *session) confirmLogin() error {
+	if s.unconfirmed == "" {
 		return nil
 	}
-	return sqlerr.New("57P03", "the latest passwords cannot be read yet: a change of the schema may be in doubt")
+	if _, err := s.refresh(); err != nil {
+		return err
+	}
+	role := s.env.Catalog.RoleByOID(s.userOID)
+	if verifierAt(role, s.monitor.connected) != s.unconfirmed || !role.CanLogin || role.NoConnect {
+		return fatalf("28P01", "terminating connection because its password or its right to log in has changed")
+	}
+	s.unconfirmed = ""
+	return nil
+}
+
+// confirmLoginFor comes before a client's statement is planned. Until then it may only look at the gateway's counters.
+func (s *session) confirmLoginFor(sql string) error {
+	if s.unconfirmed == "" {
+		return nil
+	}
+	if p, err := s.plan(sql); err == nil && revealsNothing(p) {
+		return nil
+	}
+	s.startDescribing(sql)
+	return s.confirmLogin()
+}
+
+func revealsNothing(p *plan.Plan) bool {
+	switch st := p.Statement.(type) {
+	case *plan.Empty, *plan.Begin, *plan.Commit, *plan.Rollback:
+		return true
+	case *plan.Set: // as drivers send when they connect
+		return st.Interval == ""
+	case *plan.View:
+		return slices.Contains([]string{"stats", "latency", "waits", "restarts"}, st.Name)
+	}
+	return false
 }

@@ -29,6 +29,8 @@ type step struct {
 	describe bool
 	// sets says that its settings will be taken over.
 	sets bool
+	// answered says that the boundary has results of it, so that it cannot simply run again.
+	answered bool
 	// held is where the replies before its results end, and bound is where its own BindComplete
 	// starts among them, or else held. changes is the length of the journal when it was queued.
 	held, bound, changes int
@@ -158,12 +160,17 @@ func (s *session) runSteps(thenCommit bool) (*step, error) {
 			w.last = steps[0]
 			return &w.last, nil
 		}
-		if errors.Is(err, txn.ErrStaleSchema) {
+		if stale := errors.Is(err, txn.ErrStaleSchema); stale && steps[0].answered {
+			err = txn.RestartOutdated()
+		} else if stale {
 			if err = s.catchUp(tries); err == nil {
 				continue
 			}
 		}
 		s.failStep(&steps[0], err)
+		for _, skipped := range steps[1:] {
+			skipped.portal.started = false
+		}
 		return nil, steps[0].portal.statement.locate(err)
 	}
 }
@@ -327,6 +334,7 @@ func (s *session) stepResult(st *step, messages []byte) error {
 		}
 		messages = rest
 	}
+	st.answered = true
 	return s.send(messages, s.out.Result)
 }
 
@@ -350,6 +358,7 @@ func (s *session) failStep(st *step, cause error) {
 		return
 	}
 	w := s.work
+	st.portal.fail()
 	s.noteRefusal(cause)
 	end := st.held
 	// PostgreSQL would have found these when it bound the portal.

@@ -27,7 +27,9 @@ type portal struct {
 	formats pgwire.Formats
 	serial  int
 	started bool
-	rows    rows
+	// failed says that an error has cost it rows, or may have.
+	failed bool
+	rows   rows
 	// whole says that it came from an EXECUTE, which runs its statement to the end whatever the row limit.
 	whole bool
 	// hold is WITH HOLD, and held says that the portal has outlived its transaction.
@@ -66,6 +68,27 @@ func (w *workspace) retire(p *portal) {
 	if len(w.spare)+len(w.retired) < maxSpare {
 		w.retired = append(w.retired, p)
 	}
+}
+
+// fail keeps a portal from going on behind the rows that it has lost. As in PostgreSQL, it can then only be closed.
+func (p *portal) fail() {
+	if p.failed = true; !p.busy() {
+		p.rows = rows{}
+	}
+}
+
+func (p *portal) errCannotRun() error {
+	return sqlerr.New("55000", `portal "%s" cannot be run`, p.name)
+}
+
+// read has take read from a started portal. Only a refusal that has left it in its place spares it.
+func (s *session) read(p *portal, take func() error) error {
+	taken, drained := p.rows.taken, p.rows.drained
+	err := s.watchPortal(p, take)
+	if err != nil && (p.rows.taken != taken || p.rows.drained != drained || sqlerr.From(err).Code != sqlerr.CodeUnsupported) {
+		p.fail()
+	}
+	return err
 }
 
 func (p *portal) layout() layout { return layout{p.statement, p.formats} }
@@ -146,6 +169,9 @@ func (s *session) dropPortals(from int) {
 // settlePortals ends all work on the shards before a commit.
 func (s *session) settlePortals() error {
 	for _, p := range s.portals {
+		if p.failed && !p.held {
+			p.hold = false
+		}
 		if p.hold && !p.held {
 			p.heldOutdated = s.outdated(p, math.MaxInt64)
 		}
@@ -190,7 +216,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 		err = p.rows.fill()
 	}
 	if err != nil {
-		_ = p.rows.close() // with the same error
+		_ = p.rows.close() // with the same error, which its callers may answer by starting it again
 	}
 	p.shard = s.env.Last
 	return err
@@ -230,7 +256,7 @@ func (s *session) resume(p *portal, limit int) error {
 	s.work.sending = p.layout()
 	if !p.rows.isOpen() {
 		if s.rowOf(p.statement) == nil {
-			return sqlerr.New("55000", `portal "%s" cannot be run`, p.name)
+			return p.errCannotRun()
 		}
 		tag := "SELECT 0"
 		if q, ok := p.statement.plan.Statement.(*plan.Query); ok {
@@ -239,7 +265,7 @@ func (s *session) resume(p *portal, limit int) error {
 		return s.result(pgwire.AppendTag(nil, tag))
 	}
 	var last []byte
-	err := s.watchPortal(p, func() (err error) {
+	err := s.read(p, func() (err error) {
 		last, err = s.portion(p, limit, s.result)
 		return err
 	})

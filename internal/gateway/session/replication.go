@@ -90,6 +90,9 @@ func (s *session) replicate(text string) (was bool, err error) {
 		return true, errFailedBlock
 	}
 	s.showStatement(text, time.Time{})
+	if err = s.confirmLogin(); err != nil {
+		return true, err
+	}
 	if _, err = s.refresh(); err == nil {
 		err = mayReplicate(s.env.Catalog.Role(s.user), "run replication commands")
 	}

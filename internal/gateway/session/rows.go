@@ -31,6 +31,11 @@ type rows struct {
 
 func (r *rows) isOpen() bool { return len(r.pending) > 0 || r.run != nil || r.store != nil }
 
+// untouched reports whether all rows are still to come, and none has been given or counted before.
+func (r *rows) untouched() bool {
+	return r.isOpen() && r.taken == 0 && !r.drained && (r.back == nil || r.back.count == 0 && !r.back.complete)
+}
+
 // fill makes sure that a message is pending.
 func (r *rows) fill() (err error) {
 	for len(r.pending) == 0 && err == nil {
@@ -126,8 +131,9 @@ func (s *session) store(r *rows) error {
 // storeArrived moves the rows of portals that wait for no shard into the budget. Only a few others can be running.
 func (s *session) storeArrived() error {
 	for _, p := range s.portals {
-		if p.busy() && p.rows.run.Arrived() {
+		if p.busy() && !p.failed && p.rows.run.Arrived() {
 			if err := s.store(&p.rows); err != nil {
+				p.fail()
 				return err
 			}
 		}

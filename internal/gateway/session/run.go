@@ -132,6 +132,7 @@ func (s *session) discard(from *portal, what string) error {
 	if s.inBlock() || s.tx.queried {
 		return sqlerr.New("25001", "DISCARD ALL cannot run inside a transaction block")
 	}
+	s.resetID()
 	if err := s.closeCursor(from, ""); err != nil {
 		return err
 	}
@@ -141,7 +142,6 @@ func (s *session) discard(from *portal, what string) error {
 	s.settings.ResetAll()
 	s.unlockAll()
 	s.unlisten("")
-	s.repeatID()
 	s.tx.lapsed = nil
 	s.settings.Reset("role", false)
 	s.tx.before = s.settings // it commits at once

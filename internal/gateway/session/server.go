@@ -94,6 +94,8 @@ type Config struct {
 	Txns   *txn.Manager
 	Budget *boundary.Budget
 	Limits Limits
+	// FirstPID starts the range of so many PIDs that no other gateway has.
+	FirstPID, PIDs uint32
 	// Retention is how long shards keep outcomes.
 	Retention time.Duration
 	// GreetingID is the default of sluice.greeting_id.
@@ -126,12 +128,14 @@ type Server struct {
 
 	mu       sync.Mutex
 	sessions map[uint32]*session // by pid
+	// logins counts the pids that have been given out or passed over.
+	logins uint32
 }
 
 // NewServer returns a Server, once the oracle and a shard have answered.
 func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits = config.Limits.withDefaults()
-	sessions, connections, err := fitFiles(config.Limits.Sessions, config.Shards.Count())
+	sessions, connections, err := fitFiles(min(config.Limits.Sessions, int(config.PIDs)), config.Shards.Count())
 	if err != nil {
 		return nil, err
 	}
@@ -255,9 +259,11 @@ func (srv *Server) register(s *session) bool {
 		return false
 	}
 	for s.key.PID == 0 || srv.sessions[s.key.PID] != nil {
-		s.id = txid.ID{Key: txid.NewSeries(), Issued: srv.now()}
-		s.key.PID, s.born = s.id.PID(), s.id.Issued
+		s.key.PID = srv.config.FirstPID + srv.logins%srv.config.PIDs
+		srv.logins++
 	}
+	s.id = txid.ID{Key: txid.NewSeries().WithPID(s.key.PID), Issued: srv.now()}
+	s.born = s.id.Issued
 	srv.sessions[s.key.PID] = s
 	sessionsGauge.Inc()
 	return true

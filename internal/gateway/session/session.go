@@ -49,6 +49,8 @@ type session struct {
 	// user is the present name of the role that logged in. Other sessions may read only its OID.
 	user    string
 	userOID uint32
+	// unconfirmed is the verifier by which it logged in, for as long as only the gateway's cache vouches for that.
+	unconfirmed string
 	// delegateOID, unless zero, takes its place for one statement; see runLoneDDL.
 	delegateOID uint32
 
@@ -232,6 +234,9 @@ func (s *session) recover(cause error) error {
 	// Statements that are still queued came first, and so does their error.
 	if err := s.runQueue(); err != nil {
 		return err
+	}
+	if !s.tx.failed {
+		cause = s.txn.Reveal(cause)
 	}
 	if s.out.HasResults() && isRefusal(cause) {
 		cause = txn.Restart(sqlerr.From(cause).Message)

@@ -196,6 +196,9 @@ func schemaChanging() error { return txn.Restart("the schema is changing") }
 
 // newStatement plans a statement. If shape is given, it is used to share the plan with statements that differ in constants.
 func (s *session) newStatement(text, before string, types []uint32, shape *sqltext.Shape) (*statement, error) {
+	if err := s.confirmLoginFor(text); err != nil {
+		return nil, err
+	}
 	st := &statement{text: text, before: before, sql: text, types: types, epoch: s.replay.epoch, parsedUnder: s.settings.Current}
 	if shape != nil {
 		if s.server.shaper.Shape(text, shape); len(shape.Values) > 0 {

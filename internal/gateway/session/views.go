@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // maxShownQuery is how much of a statement the views show, and an idle session keeps. It is PostgreSQL's default.
@@ -57,16 +58,19 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 }
 
 func (s *session) outcome(text string) (string, error) {
-	id, own, err := s.server.ids().Parse(text)
+	id, origin, err := s.server.ids().Parse(text)
 	if err != nil {
 		return "", sqlerr.New("22023", "%v", err)
 	}
 	s.refused = nil // no driver asks this, so the application has heard of the refusal
-	if !own {
+	if origin == txid.Foreign {
 		return string(shards.Expired), nil
 	}
 	ctx := s.env.Context
 	outcome, err := s.server.config.Shards.Outcome(ctx, id)
+	if outcome == shards.Aborted && origin == txid.Untagged { // it may have committed elsewhere, and its rows have come by a dump
+		outcome = shards.Expired
+	}
 	return string(outcome), why(ctx, err)
 }
 

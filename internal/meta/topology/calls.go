@@ -9,6 +9,7 @@ const (
 	callSwap      = "topology.swap"
 	callRegister  = "topology.register"
 	callGateway   = "topology.gateway"
+	callRun       = "topology.run"
 	callWatermark = "topology.watermark"
 )
 

@@ -92,6 +92,8 @@ type Gateway struct {
 	Addr string `json:"addr"`
 	// Version is the link.Version of its program.
 	Version int `json:"version,omitempty"`
+	// Run numbers its last start among those of all gateways, and decides its pids. Earlier releases have none.
+	Run uint64 `json:"run,omitempty"`
 }
 
 // Member returns the member with the given name.

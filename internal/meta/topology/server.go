@@ -60,6 +60,7 @@ func NewServer(layout Layout, records store.Store, metas func() []string, mux *l
 	handle(s, mux, callSwap, s.swap)
 	handle(s, mux, callRegister, s.register)
 	handle(s, mux, callGateway, s.putGateway)
+	handle(s, mux, callRun, s.drawRun)
 	handle(s, mux, callWatermark, s.publishWatermark)
 	handle(s, mux, callLevel, s.readLevel)
 	handle(s, mux, callBeginRaise, s.beginRaise)

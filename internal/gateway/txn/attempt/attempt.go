@@ -264,6 +264,9 @@ func (a *Attempt) OnlyReads() bool { return !a.wrote && !a.writing }
 // Doomed reports whether Abort or Commit has been called.
 func (a *Attempt) Doomed() bool { return a.doomed }
 
+// Failure returns what has failed or ended the attempt, or nil.
+func (a *Attempt) Failure() error { return a.failure }
+
 // Busy reports whether an operation is running.
 func (a *Attempt) Busy() bool { return a.stage != free }
 

@@ -1,0 +1,52 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+// A driver fetches in binary what was declared in text. Only a cursor that has given nothing may start again for that.
+func TestAScrollCursorRunsItsQueryOnce(t *testing.T) {
+	w := dial(t, cluster.DSNs()[0])
+	w.send("Q begin; declare c scroll cursor for select random()::text from generate_series(1, 3)", "Q fetch all from c", "Q move absolute 0 in c")
+	w.until("Z")
+	first := w.until("Z")[1:4]
+	w.until("Z")
+	w.send("P - fetch all from c", "b - -", "E -", "S")
+	if again := w.until("Z")[2:5]; !slices.Equal(first, again) {
+		t.Errorf("it gave %q, and then %q", first, again)
+	}
+}
+
+// The conversion of an anonymous row is refused only once the rows have been taken.
+func TestACursorThatHasLostRowsStaysFailed(t *testing.T) {
+	w := dial(t, cluster.DSNs()[0])
+	w.send("Q declare c cursor with hold for select row(n, 'x') from generate_series(1, 5) n", "P - fetch 2 from c", "b - -", "E -", "S", "Q fetch all from c", "Q close c")
+	w.expect("C DECLARE CURSOR", "Z I", "1", "2", "E 0A000", "Z I", "E 55000", "Z I", "C CLOSE CURSOR", "Z I")
+}
+
+func TestARestartedSavepointUsesNoID(t *testing.T) {
+	distribute(t, "stalls", "k int primary key, sold int")
+	other := connect(t, 1)
+	other.Run("insert into stalls values (1, 0)")
+	const sell = "update stalls set sold = sold + 1 where k = 1"
+	w := dial(t, cluster.DSNs()[0])
+	w.send("Q")
+	w.until("Z")
+	first := w.id
+	w.send("Q begin; select sold from stalls where k = 1")
+	w.until("Z")
+	other.Run(sell)
+	for _, start := range []string{"X savepoint s", "X rollback to s"} {
+		w.send(start, "X "+sell, "X commit", "S")
+		if got := w.until("Z"); got[len(got)-2][:7] != "E 40001" {
+			t.Fatalf("%s: got %q", start, got)
+		}
+	}
+	w.send("Q rollback")
+	if w.until("Z"); w.id != testcluster.Later(first, 1) {
+		t.Errorf("%s follows %s", w.id, first)
+	}
+}
