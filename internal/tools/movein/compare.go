@@ -19,9 +19,13 @@ type sum struct {
 	hashes string
 }
 
+// sum calls the relation v.
 func (s side) sum(ctx context.Context, columns, relation string) (all sum, err error) {
-	const sumSQL = "SELECT count(*), coalesce(sum(('x' || left(md5(convert_to(ROW(%s)::text, 'UTF8')), 16))::bit(64)::bigint), 0)::text FROM ONLY %s"
-	err = s.QueryRow(ctx, fmt.Sprintf(sumSQL, columns, relation)).Scan(&all.rows, &all.hashes)
+	const sumSQL = `SELECT pg_catalog.count(*), coalesce(pg_catalog.sum(pg_catalog.textcat('x', pg_catalog.left(pg_catalog.md5(
+		pg_catalog.convert_to(ROW(%s)::pg_catalog.text, 'UTF8')), 16))::bit(64)::bigint), 0)::pg_catalog.text FROM ONLY %s v`
+	err = s.read(ctx, relation, fmt.Sprintf(sumSQL, columns, relation), func(query string) error {
+		return s.QueryRow(ctx, query).Scan(&all.rows, &all.hashes)
+	})
 	return all, err
 }
 

@@ -129,7 +129,7 @@ func (f *follower) next(due <-chan time.Time, inside bool) (e follow.Event, ok b
 func (f *follower) write(ctx context.Context) error {
 	if f.follower.PgConn().TxStatus() == 'I' {
 		// A large statement is written in parts, between which a deferrable key need not hold.
-		if err := f.follower.run(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED"); err != nil {
+		if err := f.follower.run(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED; SET LOCAL search_path = "+f.follower.path); err != nil {
 			return err
 		}
 		if at, err := f.follower.position(ctx); err != nil {
@@ -144,7 +144,7 @@ func (f *follower) write(ctx context.Context) error {
 func (f *follower) commit(ctx context.Context, through follow.LSN) error {
 	err := f.write(ctx)
 	if err == nil {
-		err = f.follower.run(ctx, f.follower.setPosition(through)+"; COMMIT")
+		err = f.follower.run(ctx, f.follower.setPosition(through)+"; COMMIT; SET search_path = "+ownPath)
 	}
 	if err == nil {
 		f.at, f.storedAt = through, time.Now()

@@ -177,18 +177,15 @@ func (j *job) attempt(ctx context.Context) error {
 	}
 	defer j.old.close()
 	j.old.isOld = true
-	var path string
-	if err := j.old.QueryRow(ctx, pathSQL).Scan(&path); err != nil {
+	if err := j.old.leavePath(ctx); err != nil {
 		return err
 	}
-	old.RuntimeParams["search_path"], cluster.RuntimeParams["search_path"] = path, path
-	if _, err := j.old.Exec(ctx, "SELECT set_config('search_path', $1, false)", path); err != nil {
-		return err
-	}
+	old.RuntimeParams["search_path"], cluster.RuntimeParams["search_path"] = ownPath, ownPath
 	if j.cluster, err = connect(ctx, cluster); err != nil {
 		return err
 	}
 	defer j.cluster.close()
+	j.cluster.path = j.old.path
 	j.reached = true
 	if err = j.awaitTurn(ctx); err == nil {
 		err = j.load(ctx)
@@ -210,11 +207,6 @@ func (j *job) attempt(ctx context.Context) error {
 	}
 	return err
 }
-
-// pathSQL lets the cluster find what the old database's code and keys name without a schema, such as the operators of an extension.
-const pathSQL = `SELECT coalesce(string_agg(quote_ident(name), ', ' ORDER BY place), 'public') FROM (
-	SELECT * FROM unnest(current_schemas(false)) WITH ORDINALITY
-	UNION SELECT nspname, NULL FROM pg_extension JOIN pg_namespace n ON n.oid = extnamespace WHERE nspname <> ALL (current_schemas(true))) AS schemas (name, place)`
 
 // awaitTurn takes the lock that the command keeps. If its machine dies with data under way, keepalives alone would not end the session.
 func (j *job) awaitTurn(ctx context.Context) error {

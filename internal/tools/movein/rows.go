@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -41,6 +42,9 @@ func inParallel[T any](ctx context.Context, jobs int, w way, snapshot string, it
 			defer follower.close()
 			// Each item has a transaction of its own, so that no table stays locked.
 			begin := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " + sqltext.Literal(snapshot)
+			if leader.isOld { // side.read has objects to make
+				begin = strings.Replace(begin, " READ ONLY", "", 1)
+			}
 			for next := taken.Add(1); err == nil && next <= int64(len(items)); next = taken.Add(1) {
 				if err = leader.run(ctx, begin); err == nil {
 					err = work(ctx, way{leader, follower}, items[next-1])
@@ -151,9 +155,9 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 		if p.pages > 0 {
 			query += fmt.Sprintf(" WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)'", p.page, p.page+p.pages)
 		}
-		rows, err := w.copy(ctx, query, t)
+		rows, err := w.copy(ctx, t.Name, query, t)
 		for try := 1; try < copyTries && (client.Code(err) == sqlerr.CodeRestart || client.Code(err) == sqlerr.CodeOverloaded); try++ {
-			rows, err = w.copy(ctx, query, t)
+			rows, err = w.copy(ctx, t.Name, query, t)
 		}
 		if err != nil {
 			return fmt.Errorf("copy %s: %w", t.Name, err)
@@ -164,8 +168,18 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 	})
 }
 
-// copy gives the rows of a query on the leader to a table on the follower.
-func (w way) copy(ctx context.Context, query string, into *apply.Table) (rows int64, err error) {
+// copy gives the rows of a query on a relation of the leader's to a table on the follower.
+func (w way) copy(ctx context.Context, relation, query string, into *apply.Table) (rows int64, err error) {
+	err = w.leader.read(ctx, relation, query, func(query string) error {
+		return w.follower.onUsersPath(ctx, func() (err error) {
+			rows, err = w.pipe(ctx, query, into)
+			return err
+		})
+	})
+	return rows, err
+}
+
+func (w way) pipe(ctx context.Context, query string, into *apply.Table) (rows int64, err error) {
 	reader, writer := io.Pipe()
 	go func() {
 		_, err := w.leader.PgConn().CopyTo(ctx, writer, "COPY ("+query+") TO STDOUT")

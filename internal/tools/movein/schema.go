@@ -195,15 +195,22 @@ func (j *job) check(ctx context.Context) error {
 
 // rehearse returns what the cluster says against statements, and undoes the others.
 func (j *job) rehearse(ctx context.Context, statements []string) (refusals []string, err error) {
-	err = j.cluster.run(ctx, "BEGIN")
+	config := j.cluster.config.Copy()
+	config.RuntimeParams["search_path"] = j.cluster.path // for the placement, which follows a RESET ALL
+	cluster, err := connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.close()
+	err = cluster.run(ctx, "BEGIN")
 	for i := 0; err == nil && i < len(statements); i++ {
-		err = j.cluster.run(ctx, "SAVEPOINT s", statements[i], "RELEASE s")
+		err = cluster.run(ctx, "SAVEPOINT s", statements[i], "RELEASE s")
 		if err != nil && !passes(err) {
 			refusals = append(refusals, refusal(statements[i], err).Error())
-			err = j.cluster.run(ctx, "ROLLBACK TO s", "RELEASE s")
+			err = cluster.run(ctx, "ROLLBACK TO s", "RELEASE s")
 		}
 	}
-	return refusals, errors.Join(err, j.cluster.run(ctx, "ROLLBACK"))
+	return refusals, errors.Join(err, cluster.run(ctx, "ROLLBACK"))
 }
 
 func refusal(statement string, err error) error {

@@ -39,6 +39,8 @@ type side struct {
 	*pgx.Conn
 	config *pgx.ConnConfig
 	isOld  bool
+	// path is the search path of the users' code.
+	path string
 }
 
 func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
@@ -60,7 +62,7 @@ func connect(ctx context.Context, config *pgx.ConnConfig) (side, error) {
 // again opens another connection to the same side.
 func (s side) again(ctx context.Context) (side, error) {
 	other, err := connect(ctx, s.config)
-	other.isOld = s.isOld
+	other.isOld, other.path = s.isOld, s.path
 	return other, err
 }
 

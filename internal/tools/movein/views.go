@@ -55,7 +55,7 @@ func (j *job) carryViews(ctx context.Context, w way) error {
 func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool, err error) {
 	refresh := "REFRESH MATERIALIZED VIEW " + v.Name
 	compare := func() (bool, error) {
-		leader, follower, err := w.sums(ctx, "v.*", v.Name+" v")
+		leader, follower, err := w.sums(ctx, "v.*", v.Name)
 		return leader == follower, err
 	}
 	switch {
@@ -84,18 +84,22 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 		}
 		return compare()
 	}
+	fill := func() error { return w.follower.run(ctx, refresh) }
 	// A gateway takes the view of this name for the materialized one's query, while it exists.
 	staged, rows := fmt.Sprint("sluice_import.staged_", v.OID), fmt.Sprint("sluice_import.rows_of_", v.OID)
 	err = w.follower.run(ctx, fmt.Sprintf("CREATE TABLE %s (LIKE %s); CREATE VIEW %s AS TABLE %[1]s; GRANT USAGE ON SCHEMA sluice_import TO %[4]s; GRANT SELECT ON %[3]s TO %[4]s",
 		staged, v.Name, rows, v.Owner))
 	if err == nil {
-		_, err = w.copy(ctx, "TABLE "+v.Name, &apply.Table{Name: staged})
+		_, err = w.copy(ctx, v.Name, "TABLE "+v.Name, &apply.Table{Name: staged})
 	}
 	if err == nil {
-		err = w.follower.run(ctx, refresh)
+		err = w.follower.onUsersPath(ctx, fill)
 	}
 	if strings.HasPrefix(client.Code(err), "23") { // an outer join can give a value that its domain lets nobody store
-		if err := w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE", refresh); err != nil {
+		if err = w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE"); err == nil {
+			err = w.follower.onUsersPath(ctx, fill)
+		}
+		if err != nil {
 			return false, err
 		}
 		return compare()
@@ -104,7 +108,7 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 		return false, err
 	}
 	// The old server's may have been refreshed again by now.
-	given, err1 := w.follower.sum(ctx, "v.*", staged+" v")
-	taken, err2 := w.follower.sum(ctx, "v.*", v.Name+" v")
+	given, err1 := w.follower.sum(ctx, "v.*", staged)
+	taken, err2 := w.follower.sum(ctx, "v.*", v.Name)
 	return given == taken, errors.Join(err1, err2, w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE"))
 }

@@ -168,7 +168,7 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 			returned[i] = "NULL"
 		}
 		if column.Key {
-			key, casts, arrays = append(key, name), append(casts, "gone."+name+"::"+column.Type), append(arrays, fmt.Sprintf("$%d::text[]", len(args)))
+			key, casts, arrays = append(key, name), append(casts, "gone."+name+"::"+column.Type), append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::text[])", len(args)))
 			args = append(args, columnOf(gone, i, column))
 		}
 	}
@@ -177,7 +177,7 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 		condition = "ROW(%s)::text IN (SELECT ROW(%s)::text"
 	}
 	list := func(items []string) string { return strings.Join(items, ", ") }
-	condition = fmt.Sprintf(condition+" FROM unnest(%s) AS gone (%[1]s))", list(key), list(casts), list(arrays))
+	condition = fmt.Sprintf(condition+" FROM ROWS FROM (%s) AS gone (%[1]s))", list(key), list(casts), list(arrays))
 	rows, _ := conn.Query(ctx, "DELETE FROM ONLY "+c.Name+" WHERE "+condition+" RETURNING "+list(returned), args...)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (v values, _ error) {
 		for _, value := range row.RawValues() {

@@ -1,0 +1,29 @@
+package movein_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+	"github.com/sluicedb/sluice/test/witness"
+)
+
+// The old server keeps no log here, so its witnesses fail as the superuser.
+func TestAnImportRunsNoCodeAsTheOldServersSuperuser(t *testing.T) {
+	m, old, cluster := start(t, "CREATE USER tenant PASSWORD 'secret'; GRANT ALL ON SCHEMA public TO tenant; SET ROLE tenant", "SELECT create_distributed_table('t', 'k');")
+	old.Run("%s", witness.Code+"; "+fmt.Sprintf(witness.Table, "t", "")+`; ALTER TABLE t ADD PRIMARY KEY (k), FORCE ROW LEVEL SECURITY;
+		CREATE MATERIALIZED VIEW m AS SELECT k FROM t; CREATE INDEX ON m (k) WHERE k > saw('predicate', 0); `+witness.Namesakes+`;
+		CREATE OR REPLACE FUNCTION saw(place text, v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+			IF current_user = 'postgres' THEN RAISE 'the % ran as the superuser', place; END IF; RETURN v; END$$; RESET ROLE`)
+	if _, err := testcluster.Dial(t, m.from).Try("SELECT count(*) FROM t"); testcluster.SQLState(err) != "P0001" {
+		t.Fatalf("the superuser's own query gave %v", err)
+	}
+	m.must("--check")
+	m.must("--switch")
+	m.must("--compare")
+
+	cluster.Run("INSERT INTO t (k) VALUES (21)")
+	out, _ := m.command("--compare").CombinedOutput()
+	testcluster.KnownBug(t, "import-writes-with-its-own-rights", strings.Contains(string(out), "ran as the superuser"))
+}
