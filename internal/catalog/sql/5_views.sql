@@ -57,6 +57,14 @@ CREATE FUNCTION sluice.attached_function(functions oid[], relations oid[]) RETUR
       WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid)
     END = ANY (relations)) IS NOT FALSE LIMIT 1);
 
+-- Changes whenever the transaction may have left work for later, which would run as the session's role: a deferred trigger, or a cursor.
+CREATE FUNCTION sluice.later_work(token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN concat((SELECT sum(pg_sluice.rows_written(oid)) FROM pg_class WHERE oid IN (SELECT tgrelid FROM pg_trigger WHERE tgdeferrable) AND relnamespace <> 'sluice'::regnamespace),
+    ARRAY(SELECT ROW(name, creation_time) FROM pg_cursor() WHERE name <> '' ORDER BY name));
+END $$;
+
 -- While it is open, a materialized view is a table that its owner can fill. Only the transaction itself sees that. This returns the owner.
 CREATE FUNCTION sluice.open_view(target regclass, must_have_rows boolean, token bytea) RETURNS name LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE

@@ -50,6 +50,8 @@ type Statement struct {
 	// Query plans and runs a statement against cat, in Txn, with the statement's parameters and text results.
 	// It runs as role, unless that is empty. It returns the DataRows and the CommandComplete.
 	Query func(cat *catalog.Catalog, role, sql string) (messages []byte, err error)
+	// Confine keeps the code of such statements from changing its role, until it is released.
+	Confine func() (release func())
 }
 
 // Result is what a statement gave.
@@ -162,8 +164,10 @@ func (c *change) run() error {
 		return c.runCode(c.SQL)
 	case *pg.Node_AlterDatabaseSetStmt:
 		return c.runGuarded(database, func() error { return c.everywhere(database) })
-	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt:
+	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt:
 		return c.runGuarded(roles, func() error { return c.everywhere(roles) })
+	case *pg.Node_GrantRoleStmt:
+		return c.runGuarded(roles, func() error { return c.grantRoles(n.GrantRoleStmt) })
 	}
 	if c.Tree.GetRenameStmt().GetRenameType() == pg.ObjectType_OBJECT_ROLE || c.Tree.GetCommentStmt().GetObjtype() == pg.ObjectType_OBJECT_ROLE {
 		return c.runGuarded(roles, func() error { return c.everywhere(roles) })

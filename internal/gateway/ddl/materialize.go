@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,7 @@ import (
 //
 // The query runs under SET ROLE, which code can undo to get the rights of the role that logged in. No proof that code does not do
 // so has held. So if any can run, the backends must be logged in as the owner; see Delegate.
-// Only a new view still goes by that proof, since migrations create views within larger transactions.
+// Migrations create views within larger transactions, so a new view's code is confined instead.
 
 // Delegate returns the role as which a refresh's backends should log in, or nil if the session's will do.
 // That takes a transaction of its own, and a caller that has the role's rights.
@@ -116,10 +117,18 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 	if owner.value() != view.Owner {
 		return txn.Restart("the materialized view got another owner")
 	}
-	if _, err := c.Query(c.after, owner.value(), "DELETE FROM "+view.QualifiedName()); err != nil {
-		return tidy(err, false)
+	replace := func() error {
+		if _, err := c.Query(c.after, view.Owner, "DELETE FROM "+view.QualifiedName()); err != nil {
+			return tidy(err, false)
+		}
+		return c.fill(view, view.Owner, query)
 	}
-	if err := c.fill(view, owner.value(), query); err != nil {
+	if c.makesShell && view.Owner != c.Options.Role {
+		err = c.confineCode(view, replace)
+	} else {
+		err = replace()
+	}
+	if err != nil {
 		return err
 	}
 	return c.do(first, privileged("close_view", view.QualifiedName()))
@@ -140,8 +149,12 @@ func (c *change) storedQuery(view *catalog.Relation) (*pg.Node, error) {
 		return nil, sqlerr.Unsupported("Use a table, and fill it with INSERT ... SELECT.", "the query of %s may change a setting, and needs several shards", view.Name)
 	}
 	if view.Owner != c.Options.Role {
-		if err := c.checkCode(view, u); err != nil {
-			return nil, err
+		suspect := anyCode
+		if c.makesShell { // confinement puts no settings back
+			suspect = mayLeaveRole
+		}
+		if code, err := c.codeOf(view, suspect); err != nil || code != "" {
+			return nil, cmp.Or(err, error(cannotFill(view, code+" could run as another role")))
 		}
 	}
 	if c.readsItself(view) {
@@ -179,29 +192,30 @@ func callableCode(cat *catalog.Catalog) (found []*catalog.Function) {
 
 const attachedSQL = `SELECT sluice.attached_function($1::pg_catalog.oid[], $2::pg_catalog.oid[])`
 
-// checkCode refuses to fill a view of another role than the one that logged in, if a user's code could get that one's rights.
-func (c *change) checkCode(view *catalog.Relation, u catalog.Usage) error {
-	refuse := func(code string) error {
-		return sqlerr.Unsupported("Fill it by a REFRESH that is a transaction of its own, or log in as "+view.Owner+".",
-			"%s cannot be filled for its owner, because %s could run as another role", view.Name, code)
-	}
-	isSuspect := func(e catalog.Effects, sets []catalog.Setting, used catalog.Footprint) bool {
-		return !c.makesShell || mayLeaveRole(e, sets) || c.defers(used)
-	}
-	if u.Code && isSuspect(u.Effects, u.Sets, u.Footprint) {
-		return refuse("the code behind its query")
-	}
-	if hidden := c.after.Hidden; hidden.AnyTable || hidden.Code && isSuspect(hidden, nil, c.after.HiddenFootprint) {
-		return refuse("the check of a domain")
+func cannotFill(view *catalog.Relation, why string) *sqlerr.Error {
+	return sqlerr.Unsupported("Fill it by a REFRESH that is a transaction of its own, or log in as "+view.Owner+".",
+		"%s cannot be filled for its owner, because %s", view.Name, why)
+}
+
+func anyCode(catalog.Effects, []catalog.Setting) bool { return true }
+
+// codeOf names some suspect code of a user's that filling a view can run, or returns "".
+func (c *change) codeOf(view *catalog.Relation, suspect func(catalog.Effects, []catalog.Setting) bool) (string, error) {
+	u := c.after.AnalyzeQuery(view)
+	switch hidden := c.after.Hidden; {
+	case u.Code && suspect(u.Effects, u.Sets):
+		return "the code behind its query", nil
+	case hidden.AnyTable || hidden.Code && suspect(hidden, nil):
+		return "the check of a domain", nil
 	}
 	var functions []uint32
 	for _, f := range callableCode(c.after) {
-		if isSuspect(f.Effects, f.Sets, f.Footprint) {
+		if suspect(f.Effects, f.Sets) {
 			functions = append(functions, f.OID)
 		}
 	}
 	if functions == nil {
-		return nil
+		return "", nil
 	}
 	relations := oidArray(slices.AppendSeq([]uint32{view.OID}, maps.Keys(u.Footprint)))
 	if c.makesShell { // code that was let pass may use any other
@@ -209,23 +223,37 @@ func (c *change) checkCode(view *catalog.Relation, u catalog.Usage) error {
 	}
 	found, err := c.ask(sql(attachedSQL, oidArray(functions), relations))
 	if err != nil || found.value() == "" {
+		return "", err
+	}
+	return "the function " + found.value(), nil
+}
+
+// confineCode fills a view so that no code can leave its owner's role, and fails if any has left work for the session's.
+func (c *change) confineCode(view *catalog.Relation, fill func() error) error {
+	if code, err := c.codeOf(view, anyCode); err != nil {
+		return err
+	} else if code == "" {
+		return fill()
+	}
+	count := privileged("later_work")
+	before, err := c.send(c.all(), count)
+	if err != nil {
 		return err
 	}
-	return refuse("the function " + found.value())
+	release := c.Confine()
+	err = fill()
+	if release(); err != nil {
+		return err
+	}
+	after, err := c.send(c.all(), count)
+	if err == nil && !slices.EqualFunc(before[0], after[0], func(a, b reply) bool { return a.value() == b.value() }) {
+		return cannotFill(view, "its code has left a deferred check or a cursor, which would run as another role")
+	}
+	return err
 }
 
 func mayLeaveRole(e catalog.Effects, sets []catalog.Setting) bool {
 	return e.SetsRole || e.AnyTable || sets != nil
-}
-
-// defers reports whether a write may leave a check to the commit, which computes an index's expressions as the session's role.
-func (c *change) defers(used catalog.Footprint) bool {
-	for oid, touch := range used {
-		if r := c.after.RelationByOID(oid); touch&catalog.Writes != 0 && r != nil && r.Deferrable {
-			return true
-		}
-	}
-	return false
 }
 
 func oidArray(oids []uint32) string {

@@ -28,9 +28,6 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 		return []shardwire.Statement{c.own()}, 0, nil
 	}
 	var help []shardwire.Statement
-	if known := c.before.Role(role); alter != nil && known != nil && known.Replicates {
-		help = append(help, privileged("guard_replicator", role))
-	}
 	for _, attribute := range []struct{ name, setter string }{{"bypassrls", "set_bypass"}, {"isreplication", "set_replication"}} {
 		if at := slices.IndexFunc(options, func(n *pg.Node) bool { return n.GetDefElem().Defname == attribute.name }); at >= 0 {
 			help = append(help, privileged(attribute.setter, role, strconv.FormatBool(options[at].GetDefElem().Arg.GetBoolean().GetBoolval())))
@@ -67,6 +64,34 @@ func withoutDefaultRole(options []*pg.Node) (others []*pg.Node, found bool) {
 		others = append(others, option)
 	}
 	return others, found
+}
+
+// grantRoles runs GRANT or REVOKE of roles. What sluice.join_default_role has granted as the superuser, no other role can revoke.
+func (c *change) grantRoles(s *pg.GrantRoleStmt) error {
+	isDefault := func(n *pg.Node) bool { return n.GetAccessPriv().GetPrivName() == "sluice" }
+	isKeyword := func(n *pg.Node) bool { return n.GetRoleSpec().GetRolename() == "" }
+	if s.IsGrant || s.Opt != nil || s.Grantor != nil || !slices.ContainsFunc(s.GrantedRoles, isDefault) || slices.ContainsFunc(s.GranteeRoles, isKeyword) {
+		return c.everywhere(roles)
+	}
+	var statements []shardwire.Statement
+	for _, member := range s.GranteeRoles {
+		statements = append(statements, privileged("leave_default_role", member.GetRoleSpec().Rolename))
+	}
+	rest := tree.Clone(c.Tree)
+	others := rest.GetGrantRoleStmt()
+	if others.GrantedRoles = slices.DeleteFunc(others.GrantedRoles, isDefault); len(others.GrantedRoles) > 0 {
+		text, err := tree.Print(rest)
+		if err != nil {
+			return err
+		}
+		statements = append([]shardwire.Statement{sql(text)}, statements...)
+	}
+	if err := c.apply(roles, statements, statements); err != nil {
+		return err
+	}
+	c.messages = noticesIn(c.messages)
+	c.setTag("REVOKE ROLE")
+	return nil
 }
 
 // newOwner returns the role to which the statement gives an object other than a schema.

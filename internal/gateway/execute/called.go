@@ -372,7 +372,7 @@ func (e *Env) forCaller(call *shardwire.Call) *Env {
 	own["role"] = call.Role
 	defaults := map[string]string{"role": e.Role, "search_path": catalog.DefaultSearchPath}
 	env.caller, env.Sent = &caller{transaction: onShards{e.nesting}, env: &env}, nil
-	env.txn = env.caller
+	env.txn, env.caller.Foreign = env.caller, e.confined
 	for _, name := range slices.Sorted(maps.Keys(own)) {
 		env.caller.Caller += shardwire.Settings(name + "\x00" + own[name] + "\x00")
 		session, known := env.sessionSettings.Lookup(name)
@@ -400,8 +400,7 @@ func (c *caller) send(b txn.Batch) (answers, error) {
 	b.Statements, b.Followed = slices.Clone(b.Statements), true
 	for i := range b.Statements {
 		s := &b.Statements[i].Statement
-		isOwn := s.Options&(shardwire.Privileged|shardwire.Heard) == shardwire.Privileged && s.Access.NoCode()
-		if s.Resumes() || isOwn {
+		if s.Resumes() || isOwn(s) {
 			continue
 		}
 		n := renest(s)

@@ -81,6 +81,8 @@ type Env struct {
 	caller          *caller
 	depth           int
 	sessionSettings shardwire.Settings
+	// confined is set by Confine.
+	confined bool
 	// near is one more than the shard last used alone, or zero.
 	near int
 	// strayedAt is the number of shards at which a moving row of the session last may have met a stray.

@@ -179,6 +179,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		Statement: shardwire.Statement{SQL: p.statement.sql, ParamTypes: p.statement.types, Bind: p.bind},
 		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(true),
 		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
+		Confine: s.env.Confine,
 		Query: func(cat *catalog.Catalog, role, sql string) ([]byte, error) {
 			s.useCatalog(cat)
 			s.tx.withinDDL = true
