@@ -87,6 +87,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [joins](joins.md) | How do rows of any number reach the shards that need them? |
 | | [moving-rows](moving-rows.md) | What bounds exports, COPY and logins? |
 | | [statements-of-several-steps](statements-of-several-steps.md) | How do a statement's steps agree on snapshot and locks? |
+| | [superuser-leaves](superuser-leaves.md) | How is a user's code kept from the superuser's rights, and from other roles'? |
 | | [refresh-as-owner](refresh-as-owner.md) | With whose rights is a materialized view refreshed? |
 | | [stored-code](stored-code.md) | How do functions get one time, and stay on one shard? |
 | | [classes](classes.md) | How does the analysis of SQL and stored code fail closed? |

@@ -24,7 +24,7 @@ What remains of the guard asks only whether a user's function can run, and not w
 - A relation's owner now has `LOGIN` on the shards, which only the node's socket reaches. Gateways and `pg_roles` go by what was declared. Giving it to every role was tried first, but each role statement puts the declared value back for all of them.
 - `session_user` would be the owner, so code that mentions it takes the third way. `current_setting('session_authorization')` is not looked for.
 - Inside a larger transaction, another role's view of distributed tables is refused if it has code, however harmless.
-- `CREATE MATERIALIZED VIEW` after `SET ROLE` was refused in the same way at first, which stopped an ordinary migration in the upgrade's tests. It was then let run as its `SELECT` would, since the caller wrote that. But the caller did not write the code behind it: a domain's check, an expression of extended statistics and a deferred check each ran as the session's role. So creation keeps the proof from text, which refuses only code that may change a setting or defer a check. That is weaker than a login, and `TestCreatingAViewAfterSetRoleLendsNoRole` tries eight ways around it.
+- `CREATE MATERIALIZED VIEW` after `SET ROLE` was refused in the same way at first, which stopped an ordinary migration in the upgrade's tests. It was then let run as its `SELECT` would, since the caller wrote that. But the caller did not write the code behind it: a domain's check, an expression of extended statistics and a deferred check each ran as the session's role. So creation keeps the proof from text, which refuses only code that may change a setting or defer a check. That proof then failed twice more, and the code is now [confined](bugs/view-creation-lends-role.md) as well. That is weaker than a login, and `TestCreatingAViewAfterSetRoleLendsNoRole` tries eight ways around it.
 - The name must be resolved before the login changes. At first it was resolved again with `"$user"` as the owner, so a namesake was refreshed, as a model testing it found (`refresh-other-view`).
 
 `TestRefreshRunsCodeOnlyUnderItsOwnersLogin` in `test/schema` covers both ways. The tests of the four leaks try each inside a transaction too where the two ways differ.

@@ -168,7 +168,7 @@ func TestSlotsGoByTheRoleThatCodeRunsAs(t *testing.T) {
 	s.RunEach("CREATE FUNCTION own.advances() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT sluice.pg_replication_slot_advance('s', '1/0')::text$$",
 		"CREATE FUNCTION own.makes() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT sluice.pg_create_logical_replication_slot('0/0', 'x', 'pgoutput')::text$$", "RESET ROLE")
 	s.Fails("42501", "SELECT own.stolen()", "SELECT own.advances()", "SELECT own.makes()")
-	s.Fails("23514", "SELECT sluice.pg_drop_replication_slot('s', 'tenant')")
+	s.Fails("42883", "SELECT sluice.pg_drop_replication_slot('s', 'tenant')")
 	s.Want("s", "SELECT slot_name FROM pg_replication_slots")
 	s.RunEach("SET ROLE tenant", "SELECT own.granted()", "RESET ROLE")
 	s.Want("0", "SELECT count(*) FROM pg_replication_slots")

@@ -130,7 +130,8 @@ func TestRolesSeeAndSignalOnlyWhatIsTheirs(t *testing.T) {
 	guest.Want("clerk, <insufficient privilege>", shown, pid(clerk))
 	guest.Fails("42501", fmt.Sprintf("SELECT pg_cancel_backend(%d)", pid(clerk)), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'clerk'",
 		"SELECT backend_pg_cancel_backend(1)")
-	guest.Want("0", "SELECT count(*) FROM pg_database, sluice.cluster_sessions(NULL) s WHERE s ? 'state'")
+	guest.Want("0", "SELECT count(*) FROM pg_database, sluice.cluster_sessions() s WHERE s ? 'state' AND s ->> 'usename' <> 'guest'")
+	guest.Fails("42501", "SELECT FROM pg_database, pg_sluice.cluster_sessions('sluice')")
 	guest.Want("f f", "SELECT concat_ws(' ', pg_cancel_backend(1), pg_terminate_backend(-1))")
 
 	lead.Want("t", "SELECT pg_cancel_backend(%d)", pid(clerk))

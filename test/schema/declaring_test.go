@@ -21,7 +21,7 @@ func TestADefinersFunctionDeclaresWithItsOwnersRights(t *testing.T) {
 	}
 	s.Run(`CREATE OR REPLACE FUNCTION trap() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
 		BEGIN PERFORM sluice.place_table('books', 'k', false, 'sluice'), create_reference_table('books'); END$$`)
-	if _, err := s.Try("SELECT trap()"); testcluster.SQLState(err) != "23514" && testcluster.SQLState(err) != "0A000" {
+	if _, err := s.Try("SELECT trap()"); testcluster.SQLState(err) != "42883" && testcluster.SQLState(err) != "0A000" {
 		t.Errorf("naming another caller gave %v", err)
 	}
 	s.Want("0", "SELECT count(*) FROM pg_seclabels WHERE objnamespace = '%s'::regnamespace", schemaOf(t))

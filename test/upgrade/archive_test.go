@@ -16,9 +16,9 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-//test:old-release caab299922 55ffa9f35e ab35effb
+//test:old-release caab299922 55ffa9f35e ab35effb 90aa9339
 func TestAnArchiveOfAnEarlierReleaseRestoresAndIsContinued(t *testing.T) {
-	for _, release := range []string{second, third, fourth, fifth} { // the first kept none
+	for _, release := range []string{second, third, fourth, fifth, sixth} { // the first kept none
 		t.Run(release, func(t *testing.T) { restoresAndIsContinued(t, release) })
 	}
 }

@@ -40,9 +40,9 @@ func TestAnUpgradeKeepsKeysAcrossShards(t *testing.T) {
 
 // The prepared transaction has locks on Sluice's own tables, which it keeps until its shard serves.
 //
-//test:old-release ab35effb
+//test:old-release ab35effb 90aa9339
 func TestAWriteOfKeysInDoubtDoesNotStopTheUpgrade(t *testing.T) {
-	for _, release := range []string{fourth, fifth} {
+	for _, release := range []string{fourth, fifth, sixth} {
 		t.Run(release, func(t *testing.T) { upgradeWithKeysInDoubt(t, release) })
 	}
 }

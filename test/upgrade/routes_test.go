@@ -47,7 +47,9 @@ func TestEveryFeatureWorksAfterSplitsARestoreAndADump(t *testing.T) {
 }
 
 func TestEveryFeatureWorksAfterAnUpgrade(t *testing.T) {
-	age := func(release string) int { return slices.Index([]string{fifth, fourth, third, second, first}, release) }
+	age := func(release string) int {
+		return slices.Index([]string{sixth, fifth, fourth, third, second, first}, release)
+	}
 	fromEach(t, func(t *testing.T, release string) {
 		c := begun(t, release)
 		held := slices.DeleteFunc(slices.Clone(features), func(f feature) bool { return age(f.since) < age(release) })

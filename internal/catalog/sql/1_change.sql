@@ -6,7 +6,8 @@ BEGIN
 END $$;
 
 -- The role of the gateway's statement, as seen from inside a SECURITY DEFINER function. That of a call's statement comes with the clock.
--- A function that users' code can call, having no token, must go by a sluice.caller instead.
+-- A function that users' code can call, having no token, must be told its caller instead. It lies in pg_sluice, where no role
+-- can name it, behind a function whose body is bound by OID and passes current_user.
 CREATE FUNCTION sluice.actor() RETURNS name LANGUAGE sql STABLE
   RETURN coalesce(convert_from(decode(nullif(split_part(current_setting('backtrace_functions'), ',', 8), ''), 'hex'), 'UTF8')::name,
     nullif(current_setting('role'), 'none')::name, session_user);
@@ -39,6 +40,7 @@ BEGIN
   IF kind NOT IN ('statement', 'rehearsal') THEN
     -- A block runs users' code, which could use CREATEROLE before reconcile checks what it did.
     PERFORM sluice.lend_role_rights(kind = 'roles');
+    PERFORM pg_sluice.note_operators() WHERE kind = 'roles';
   END IF;
   IF kind = 'database' THEN
     PERFORM sluice.lend_database();
@@ -96,6 +98,7 @@ BEGIN
       WHERE expression LIKE '%:funcid ' || 'set_config'::regproc::oid || ' %';
   END IF;
   IF kind <> 'statement' THEN
+    PERFORM pg_sluice.guard_operators() WHERE kind = 'roles';
     PERFORM sluice.collect_role_rights();
     PERFORM sluice.collect_database() WHERE kind = 'database';
   END IF;

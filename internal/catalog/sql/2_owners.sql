@@ -32,6 +32,16 @@ BEGIN
   INSERT INTO pg_auth_members SELECT creator.*;
 END $$;
 
+CREATE FUNCTION sluice.leave_default_role(role name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  IF sluice.actor() <> 'sluice' AND NOT (current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_authid WHERE rolname = sluice.actor()))
+    AND NOT pg_has_role(sluice.actor(), 'sluice', 'MEMBER WITH ADMIN OPTION') THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied to revoke role "sluice"';
+  END IF;
+  EXECUTE format('REVOKE sluice FROM %I', role);
+END $$;
+
 -- An object's new owner needs CREATE on its schema, which a dump grants last. The schema's owner could grant it
 -- for a moment, so this does: it appends the privilege before OWNER TO, and takes it off afterwards.
 CREATE FUNCTION sluice.lend_schemas(role name, lend boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$

@@ -29,6 +29,33 @@ CREATE FUNCTION sluice.collect_role_rights() RETURNS void LANGUAGE sql AS $$
   UPDATE pg_authid SET rolcanlogin = true WHERE oid IN (SELECT role FROM sluice.role_logins WHERE barred);
 $$;
 
+-- Whoever can log in as sluice, as a role with REPLICATION or as a member of either has what that role has. PostgreSQL protects only
+-- superusers from CREATEROLE. So this sums up those roles and the ways into them, but for what the actor may change about itself.
+CREATE FUNCTION pg_sluice.digest_of_operators() RETURNS text LANGUAGE sql AS $$
+  WITH RECURSIVE guarded (role) AS (
+    SELECT oid FROM pg_authid WHERE sluice.replicates(oid) UNION SELECT member FROM pg_auth_members JOIN guarded ON roleid = role)
+  SELECT encode(sha256(convert_to(coalesce(string_agg(line, chr(10) ORDER BY line), ''), 'UTF8')), 'hex') FROM (
+    SELECT CASE WHEN rolname = sluice.actor() THEN ROW(oid, rolname, rolinherit)::text
+      ELSE ROW(a, ARRAY(SELECT s::text FROM pg_db_role_setting s WHERE setrole = a.oid ORDER BY 1))::text END FROM pg_authid a WHERE oid IN (TABLE guarded)
+    UNION ALL SELECT m::text FROM pg_auth_members m WHERE roleid IN (TABLE guarded)) AS lines (line);
+$$;
+
+-- These two stand around a statement on roles. While no role is called sluice, whoever counts as the database's owner may give that name.
+CREATE FUNCTION pg_sluice.note_operators() RETURNS void LANGUAGE sql AS $$
+  UPDATE sluice.schema_version SET reconciled = coalesce(reconciled, '{}') || jsonb_build_object('operators', CASE WHEN NOT coalesce(
+    pg_has_role(sluice.actor(), to_regrole('sluice'), 'USAGE'), has_database_privilege(sluice.actor(), current_database(), 'CREATE WITH GRANT OPTION'))
+    THEN pg_sluice.digest_of_operators() END);
+$$;
+
+CREATE FUNCTION pg_sluice.guard_operators() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  was CONSTANT text := (SELECT reconciled ->> 'operators' FROM sluice.schema_version);
+BEGIN
+  IF was IS NOT NULL AND was <> pg_sluice.digest_of_operators() THEN
+    RAISE insufficient_privilege USING MESSAGE = 'only a role with the rights of sluice may alter or grant sluice, a role with REPLICATION, or their members';
+  END IF;
+END $$;
+
 CREATE FUNCTION sluice.admit_owners() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   -- An UPDATE of no rows would still have the node compare all roles before the commit.
@@ -79,7 +106,7 @@ CREATE FUNCTION sluice.replicates(target oid) RETURNS boolean LANGUAGE sql STABL
   RETURN pg_get_userbyid(target) = 'sluice' OR target IN (SELECT role FROM sluice.role_replicators);
 
 -- What pg_roles does not show, for an import's way back. The role 0 has the database's settings. Later settings override earlier ones.
-CREATE FUNCTION sluice.declared_roles(caller sluice.caller DEFAULT current_user) RETURNS TABLE (role oid, password text, createrole boolean, settings text[])
+CREATE FUNCTION pg_sluice.declared_roles(caller name) RETURNS TABLE (role oid, password text, createrole boolean, settings text[])
 LANGUAGE plpgsql STABLE STRICT :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.require_operator('read the hashes of passwords', caller);
@@ -87,6 +114,11 @@ BEGIN
     ARRAY(SELECT unnest(s.settings) FROM sluice.role_settings s WHERE s.role = oid AND database IN (0, (SELECT d.oid FROM pg_database d WHERE datname = current_database())) ORDER BY database)
   FROM (SELECT oid, rolpassword FROM pg_authid WHERE oid >= 16384 AND NOT rolsuper AND NOT rolreplication AND rolname <> 'sluice' UNION ALL SELECT 0, NULL) AS r;
 END $$;
+
+CREATE FUNCTION sluice.declared_roles() RETURNS TABLE (role oid, password text, createrole boolean, settings text[]) LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT * FROM pg_sluice.declared_roles(current_user);
+END;
 
 CREATE VIEW sluice.role_descriptions AS
 SELECT 'u' || r.oid AS key, jsonb_strip_nulls(jsonb_build_object(

@@ -5,7 +5,7 @@ SELECT attrelid::regclass AS table_name, attname AS column_name FROM pg_seclabel
 JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid WHERE classoid = 'pg_class'::regclass AND provider = 'sluice_additive';
 GRANT SELECT ON sluice.additive_columns TO PUBLIC;
 
-CREATE FUNCTION sluice.label_additive(target regclass, name text, additive boolean, caller sluice.caller DEFAULT current_user)
+CREATE FUNCTION pg_sluice.label_additive(target regclass, name text, additive boolean, caller name)
 RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   relation pg_class := (SELECT c FROM pg_class c WHERE oid = target);
@@ -35,7 +35,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION sluice.set_additive(table_name regclass, column_name text, additive boolean DEFAULT true) RETURNS void LANGUAGE sql
-  RETURN sluice.label_additive(table_name, column_name, additive, current_user);
+  RETURN pg_sluice.label_additive(table_name, column_name, additive, current_user);
 
 -- Refuses a schema in which one addition could decide whether another succeeds, other than by an overflow.
 CREATE FUNCTION pg_sluice.guard_additive(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$

@@ -36,7 +36,7 @@ BEGIN
 END $$;
 
 -- Makes a plain table distributed by key or, without one, a reference table. The gateway then moves its rows.
-CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false, caller sluice.caller DEFAULT current_user)
+CREATE FUNCTION pg_sluice.place_table(target regclass, key text, restoring boolean, caller name)
 RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   relation pg_class := (SELECT c FROM pg_class c WHERE oid = target);
@@ -61,7 +61,10 @@ BEGIN
   PERFORM sluice.put_label('pg_class', target, part, CASE WHEN key IS NULL THEN 'reference' ELSE 'shard key' END);
 END $$;
 
-CREATE FUNCTION sluice.place_function(target regprocedure, key text, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.place_table(target regclass, key text, restoring boolean DEFAULT false) RETURNS void LANGUAGE sql
+  RETURN pg_sluice.place_table(target, key, restoring, current_user);
+
+CREATE FUNCTION pg_sluice.place_function(target regprocedure, key text, caller name) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   routine pg_proc := (SELECT p FROM pg_proc p WHERE oid = target);
   argument integer := substring(key FROM '^\$(\d{1,3})$');
@@ -73,6 +76,8 @@ BEGIN
   END IF;
   PERFORM sluice.put_label('pg_proc', target, 0, 'one key' || coalesce(' in argument ' || argument, ''));
 END $$;
+
+CREATE FUNCTION sluice.place_function(target regprocedure, key text) RETURNS void LANGUAGE sql RETURN pg_sluice.place_function(target, key, current_user);
 
 CREATE FUNCTION sluice.input_names(names text[], modes "char"[]) RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN ARRAY(SELECT name FROM unnest(names, modes) AS a (name, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v'));
@@ -90,10 +95,10 @@ BEGIN
 END $$;
 
 CREATE FUNCTION pg_catalog.create_reference_table(table_name regclass) RETURNS void LANGUAGE sql
-  RETURN sluice.place_table(table_name, NULL, false, current_user);
+  RETURN sluice.place_table(table_name, NULL, false);
 
 -- Makes a table plain, with its partitions and children. The gateway moves their rows once the statement has placed them.
-CREATE FUNCTION sluice.unplace_table(target regclass, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.unplace_table(target regclass, caller name) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   family oid[];
 BEGIN
@@ -111,6 +116,8 @@ BEGIN
   END IF;
   PERFORM pg_sluice.drop_trigger(oid) FROM pg_trigger WHERE tgrelid = ANY (family) AND tgfoid = 'sluice.misplaced'::regproc AND sluice.changing() <> 'rehearsal';
 END $$;
+
+CREATE FUNCTION sluice.unplace_table(target regclass) RETURNS void LANGUAGE sql RETURN pg_sluice.unplace_table(target, current_user);
 
 -- Foreign keys hold under any placement, so nothing cascades.
 CREATE FUNCTION pg_catalog.undistribute_table(table_name regclass, cascade_via_foreign_keys boolean DEFAULT false, force boolean DEFAULT false)
@@ -137,7 +144,7 @@ END $$;
 
 CREATE FUNCTION pg_catalog.create_distributed_function(function_name regprocedure, distribution_arg_name text DEFAULT NULL,
   colocate_with text DEFAULT 'default', force_delegation boolean DEFAULT NULL) RETURNS void LANGUAGE sql
-  RETURN sluice.place_function(function_name, distribution_arg_name, current_user);
+  RETURN sluice.place_function(function_name, distribution_arg_name);
 
 -- Partitions and children get their parent's placement, and keep it when detached.
 CREATE FUNCTION pg_sluice.inherit_placement(touched oid[]) RETURNS void LANGUAGE plpgsql AS $$

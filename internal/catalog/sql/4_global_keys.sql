@@ -89,20 +89,28 @@ END $$;
 
 -- Returns what a statement's notes come to, in the order of their events; see type event in package globalkey.
 -- Turn orders the shard's rows. A row of nulls ends a page that is not the last, and resume asks for the next.
+-- Users' code runs between the pages, and could replace a cursor. So they wait in a table, and the notes guard the commit until the last.
 CREATE FUNCTION sluice.take_key_notes(resume boolean, token bytea) RETURNS TABLE (key text, digest uuid, owner bigint, event integer, shown text, subject json, turn bigint)
   LANGUAGE plpgsql :PRIVILEGED SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 DECLARE
   own CONSTANT xid8 := pg_current_xact_id_if_assigned();
   this_round CONSTANT bigint := pg_sluice.round();
-  rest refcursor := 'sluice key notes';
-  room integer := 256 * 1024;
+  page_size CONSTANT integer := 256 * 1024;
+  room integer := page_size;
+  number integer := 0;
+  held sluice.key_event[];
+  more boolean := false;
 BEGIN
   PERFORM sluice.authorize(token);
-  IF NOT resume THEN
-    IF this_round IS NULL THEN
-      RETURN;
-    END IF;
-    OPEN rest NO SCROLL FOR SELECT net.key, net.digest, net.owner, e, net.shown, to_json(net.subject),
+  IF resume THEN
+    DELETE FROM sluice.key_pages WHERE (xid, round) = (own, this_round)
+      AND page = (SELECT min(page) FROM sluice.key_pages WHERE (xid, round) = (own, this_round)) RETURNING events INTO STRICT held;
+    RETURN QUERY SELECT * FROM unnest(held);
+    more := EXISTS (SELECT FROM sluice.key_pages WHERE (xid, round) = (own, this_round));
+  ELSIF this_round IS NULL THEN
+    RETURN;
+  ELSE
+    FOR key, digest, owner, event, shown, subject, turn IN SELECT net.key, net.digest, net.owner, e, net.shown, to_json(net.subject),
       CASE WHEN kind > 1 THEN noted WHEN e < 0 THEN first_turn ELSE last_claim END - this_round
     FROM (
       SELECT n.key, n.digest, n.owner, n.subject, greatest(change, 1) AS kind, sum(change)::integer AS change, min(noted) AS noted, min(n.shown) AS shown,
@@ -114,19 +122,27 @@ BEGIN
       GROUP BY 1, 2, 3, 4, 5, CASE WHEN change IN (2, 3) THEN noted END
     ) net, unnest(CASE WHEN kind > 1 THEN ARRAY[kind] WHEN change <> 0 THEN array_fill(sign(change)::integer, ARRAY[abs(change)])
       -- A deferrable key notes that a row has been evicted before it notes the update. Only the row's new shard claims its value.
-      WHEN began < 0 AND sluice.shard_of_hash(net.owner) = sluice.own_shard() THEN '{-1, 1}' WHEN kept THEN '{1}' WHEN began > 0 THEN '{0}' END) e ORDER BY 4, noted;
-  END IF;
-  LOOP
-    FETCH rest INTO key, digest, owner, event, shown, subject, turn;
-    EXIT WHEN NOT FOUND;
-    RETURN NEXT;
-    room := room - 100 - coalesce(octet_length(shown), 0) - coalesce(octet_length(subject::text), 0);
-    IF room < 0 THEN
-      RETURN QUERY SELECT NULL::text, NULL::uuid, NULL::bigint, NULL::integer, NULL::text, NULL::json, NULL::bigint;
-      RETURN;
+      WHEN began < 0 AND sluice.shard_of_hash(net.owner) = sluice.own_shard() THEN '{-1, 1}' WHEN kept THEN '{1}' WHEN began > 0 THEN '{0}' END) e ORDER BY 4, noted
+    LOOP
+      IF room < 0 THEN
+        INSERT INTO sluice.key_pages SELECT own, this_round, number, held WHERE more;
+        more := true; number := number + 1; room := page_size; held := '{}';
+      END IF;
+      IF more THEN
+        held := array_append(held, ROW(key, digest, owner, event, shown, subject, turn)::sluice.key_event);
+      ELSE
+        RETURN NEXT;
+      END IF;
+      room := room - 100 - coalesce(octet_length(shown), 0) - coalesce(octet_length(subject::text), 0);
+    END LOOP;
+    IF more THEN
+      INSERT INTO sluice.key_pages VALUES (own, this_round, number, held);
     END IF;
-  END LOOP;
-  CLOSE rest;
+  END IF;
+  IF more THEN
+    RETURN QUERY SELECT (NULL::sluice.key_event).*;
+    RETURN;
+  END IF;
   DELETE FROM sluice.key_notes WHERE xid = own AND round = this_round;
   PERFORM set_config('sluice.key_round', '', true);
 END $$;
@@ -219,14 +235,39 @@ BEGIN
   END IF;
 END $$;
 
+-- The names and types of some of a table's columns, by their numbers.
+CREATE FUNCTION pg_sluice.column_seal(target oid, numbers smallint[]) RETURNS text LANGUAGE plpgsql STABLE :BY_INDEX AS $$
+BEGIN
+  RETURN (SELECT md5(coalesce(string_agg(concat_ws(' ', attnum, atttypid, length(attname), attname), ' ' ORDER BY attnum), ''))
+    FROM pg_attribute WHERE attrelid = target AND attnum = ANY (numbers));
+END $$;
+
+-- Gives the triggers of deferrable constraints two more arguments: the numbers of the columns that they read, and the seal of those.
+CREATE FUNCTION pg_sluice.seal_triggers(triggers oid[]) RETURNS void LANGUAGE sql AS $$
+  WITH sealed AS (
+    UPDATE pg_trigger SET tgnargs = 4, tgargs = (
+      SELECT tgargs || textsend(numbers::text) || ending || textsend(pg_sluice.column_seal(tgrelid, numbers)) || ending
+      FROM pg_constraint k, decode('00', 'hex') ending, array_cat(CASE WHEN conrelid = tgrelid THEN conkey END, CASE WHEN confrelid = tgrelid THEN confkey
+        WHEN contype <> 'f' THEN ARRAY(SELECT attnum FROM sluice.shard_keys WHERE relation = tgrelid) END) numbers
+      WHERE k.oid = tgconstraint)
+    WHERE oid = ANY (triggers) AND tgdeferrable AND tgnargs = 2 RETURNING tgrelid)
+  UPDATE pg_class SET relname = relname WHERE oid = ANY (ARRAY(TABLE sealed));
+$$;
+
 -- The function of a key's triggers. After TRUNCATE it marks the key as outdated. Those for rows call it only if their constraint
--- is deferrable, and it then makes the note. That expression only converts columns to text, so no user's code runs here.
+-- is deferrable, and it then makes the note. That expression only converts columns to text, which runs no user's code for
+-- the types that it was written for. But it goes by names, and is replaced only when a statement of DDL has ended.
 CREATE FUNCTION pg_sluice.watch() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF tg_op = 'TRUNCATE' THEN
     UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
-  ELSE
+  ELSIF pg_sluice.column_seal(tg_relid, tg_argv[2]::smallint[]) = tg_argv[3] THEN
     EXECUTE 'SELECT ' || tg_argv[1] USING NEW, OLD, tg_relid;
+  ELSIF sluice.changing() IS NULL THEN
+    PERFORM sluice.restart_code('a column of a key has changed');
+  ELSE
+    PERFORM sluice.refuse_code(format('code cannot write %s after it has changed a column of a deferrable key across shards', tg_relid::regclass),
+      'Change the column in a statement of its own.');
   END IF;
   RETURN NULL;
 END $$;
@@ -250,6 +291,7 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
   UPDATE pg_trigger t SET tgconstraint = k.oid, tgdeferrable = condeferrable AND later IS NOT NULL, tginitdeferred = condeferred AND later IS NOT NULL
   FROM pg_constraint k WHERE k.oid = constraint_oid AND t.oid = made;
+  PERFORM pg_sluice.seal_triggers(ARRAY[made]);
   INSERT INTO pg_depend SELECT 'pg_trigger'::regclass, made, 0, tableoid, oid, 0,
     CASE WHEN target IN (conrelid, confrelid) THEN 'i' ELSE 'a' END FROM pg_constraint WHERE oid = constraint_oid; -- a third table can go without it
   -- This makes the backend read the table's triggers again.

@@ -43,53 +43,7 @@ BEGIN
   PERFORM pg_sluice.keep_suspended(k.oid), pg_sluice.mute(k.oid, id <> ''), sluice.make_runners();
 END $$;
 
--- Checks and actions run as the table's owner, as in PostgreSQL, since even planning them may run that role's code. Each such
--- role has a copy of this function, which it cannot name. The statement qualifies all its names, and triggers get the path.
-CREATE FUNCTION pg_sluice.runner(statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  found text[];
-BEGIN
-  PERFORM pg_catalog.set_config('search_path', path, true);
-  EXECUTE statement INTO found USING subjects;
-  RETURN found;
-END $$;
-REVOKE EXECUTE ON FUNCTION pg_sluice.runner FROM PUBLIC;
-
--- The copies are written straight to pg_proc, so that they keep no role from being dropped.
-CREATE FUNCTION sluice.make_runners() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.runner'::regproc);
-  owners CONSTANT oid[] := ARRAY(SELECT relowner FROM pg_constraint k JOIN pg_class c ON c.oid IN (conrelid, confrelid)
-    WHERE contype = 'f' AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgfoid = 'pg_sluice.watch'::regproc)
-    UNION SELECT relowner FROM pg_class WHERE oid IN (SELECT relation FROM sluice.shard_keys UNION ALL SELECT relation FROM sluice.twins));
-BEGIN
-  DELETE FROM pg_proc WHERE proname >= 'run_as_' AND proname < 'run_at' AND pronamespace = copy.pronamespace
-    AND (proowner NOT IN (SELECT oid FROM pg_authid) OR prosrc <> copy.prosrc);
-  FOR copy.proowner IN SELECT oid FROM pg_authid WHERE oid = ANY (owners) AND NOT rolsuper AND to_regproc('pg_sluice.run_as_' || oid) IS NULL LOOP
-    copy.oid := pg_nextoid('pg_proc', 'oid', 'pg_proc_oid_index');
-    copy.proname := 'run_as_' || copy.proowner;
-    copy.prosecdef := true;
-    INSERT INTO pg_proc SELECT copy.*;
-  END LOOP;
-END $$;
-REVOKE EXECUTE ON FUNCTION sluice.make_runners FROM PUBLIC;
-
--- Whether a relation may be among those. Both ends of a foreign key have triggers of PostgreSQL's.
-CREATE FUNCTION pg_sluice.needs_runner(target oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM sluice.labels WHERE objoid = target AND label = 'shard key')
-    OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgconstraint <> 0 AND tgqual IS NOT NULL)
-    OR EXISTS (SELECT FROM sluice.twins WHERE relation = target);
-END $$;
-
-CREATE FUNCTION pg_sluice.as_owner(target regclass, statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql AS $$
-DECLARE
-  found text[];
-BEGIN
-  EXECUTE format('SELECT pg_sluice.run_as_%s($1, $2, $3)', (SELECT relowner FROM pg_class WHERE oid = target)) INTO found USING statement, subjects, path;
-  RETURN found;
-END $$;
-
+-- Checks and actions run as the table's owner and are not restricted, as in PostgreSQL.
 -- A role without the owner's rights must not choose what the names in the owner's triggers mean.
 CREATE FUNCTION pg_sluice.delegate(target text, statement text, columns jsonb, path text) RETURNS bigint[] LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp SET jit = off SET max_parallel_workers_per_gather = 0 AS $$
@@ -97,7 +51,7 @@ BEGIN
   IF NOT pg_has_role(sluice.actor(), (SELECT relowner FROM pg_class WHERE oid = target::regclass), 'USAGE') THEN
     path := sluice.usual_path(target::regclass) || ', pg_temp';
   END IF;
-  RETURN pg_sluice.as_owner(target::regclass, statement, ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c), path);
+  RETURN pg_sluice.call_runner(target::regclass, statement, ARRAY(SELECT ARRAY(SELECT jsonb_array_elements_text(c)) FROM jsonb_array_elements(columns) c), path);
 END $$;
 
 -- Runs a statement on a table, with a matrix of texts as $1. It has no SET clause in order to read the path, so its names are bound now.

@@ -8,11 +8,16 @@ CREATE FUNCTION pg_sluice.evicted() RETURNS bigint LANGUAGE sql STABLE RETURN pg
 CREATE FUNCTION pg_sluice.row_image(record) RETURNS bytea LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
 CREATE FUNCTION pg_sluice.imaged_row(image bytea, sample anyelement) RETURNS anyelement LANGUAGE internal STABLE AS 'byteasend';
 
--- Hands typed rows to a statement that runs as their table's owner.
+CREATE FUNCTION pg_sluice.array_image(anyarray) RETURNS bytea LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
+
+-- Hands typed rows to a statement that runs as their table's owner. Any code can read or replace a cursor, so that
+-- statement must be the next, and no other owner's offer may be open. A restricted operation may not execute CLOSE as a command.
 CREATE FUNCTION sluice.offered_rows(offer integer, sample anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql AS $$
+DECLARE
+  offered pg_catalog.refcursor := pg_catalog.concat('sluice offer ', offer);
 BEGIN
-  RETURN QUERY EXECUTE pg_catalog.format('FETCH ALL FROM "sluice offer %s"', offer);
-  EXECUTE pg_catalog.format('CLOSE "sluice offer %s"', offer);
+  RETURN QUERY EXECUTE pg_catalog.format('FETCH ALL FROM %I', offered);
+  CLOSE offered;
 END $$;
 
 CREATE FUNCTION sluice.offer_rows(offer integer, rows anyarray, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -78,7 +83,7 @@ BEGIN
     SELECT key::oid::regclass AS target, array_agg(subject[1]) AS places
     FROM (SELECT key, subject, row_number() OVER () / 10000 AS part FROM taken WHERE subject[1] IS NOT NULL) numbered GROUP BY key, part
   LOOP
-    IF cardinality(batch.places) <> cardinality(pg_sluice.as_owner(batch.target, format('WITH gone AS (
+    IF cardinality(batch.places) <> cardinality(pg_sluice.write_as_owner(batch.target, format('WITH gone AS (
         DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.tid[]) RETURNING NULL) SELECT ARRAY(TABLE gone)', batch.target),
       batch.places, 'pg_catalog, pg_temp')) THEN
       RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('a row of %s was changed again while it moved to another shard', batch.target),
@@ -160,31 +165,73 @@ BEGIN
   END LOOP;
 END $$;
 
--- Stores the rows of offers 1, 2 and so on in these tables.
--- Those of one owner take one statement, so that foreign keys are checked when all have arrived.
--- Checks and indexes run their owner's code, which must not depend on the caller's path.
-CREATE FUNCTION sluice.store_evicted(tables jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED
-  SET session_replication_role = replica SET row_security = off SET sluice.arriving = on AS $$
-DECLARE
-  owned record;
-  message text; schema text; relation text; violated text;
+-- Keeps the rows that arrive for the n-th table of the store_evicted that follows.
+CREATE FUNCTION sluice.receive_rows(n integer, rows anyarray, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  FOR owned IN SELECT min(c.oid)::regclass AS target, string_agg(format('t%s AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE
+  INSERT INTO sluice.arrivals VALUES (pg_current_xact_id(), n, pg_typeof(rows), pg_sluice.array_image(rows));
+END $$;
+
+CREATE FUNCTION pg_sluice.take_arrivals(offers bigint[]) RETURNS SETOF sluice.arrivals LANGUAGE plpgsql :BY_INDEX AS $$
+BEGIN
+  RETURN QUERY DELETE FROM sluice.arrivals WHERE xid = pg_current_xact_id_if_assigned() AND offer = ANY (offers) RETURNING *;
+END $$;
+
+-- The rows of one owner take one statement, so that foreign keys are checked when all have arrived.
+-- Checks and indexes run their owner's code, which must not depend on the caller's path.
+CREATE FUNCTION pg_sluice.store_arrivals(tables regclass[], token bytea) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  owned record;
+  arrived sluice.arrivals;
+BEGIN
+  FOR owned IN SELECT min(c.oid)::regclass AS target, array_agg(n) AS offers, string_agg(format('t%s AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE
       SELECT %3$s FROM sluice.offered_rows(%1$s, NULL::%4$s))', n, c.oid::regclass, columns, reltype::regtype), ', ') AS inserts
-    FROM jsonb_array_elements_text(tables) WITH ORDINALITY AS given (name, n) JOIN pg_class c ON c.oid = name::regclass,
+    FROM unnest(tables) WITH ORDINALITY AS given (relation, n) JOIN pg_class c ON c.oid = relation,
       LATERAL (SELECT string_agg(quote_ident(attname), ', ') AS columns FROM pg_attribute
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') stored
     GROUP BY relowner ORDER BY min(n)
   LOOP
-    PERFORM pg_sluice.as_owner(owned.target, 'WITH ' || owned.inserts || ' SELECT NULL', NULL, sluice.usual_path(owned.target) || ', pg_temp');
+    FOR arrived IN SELECT * FROM pg_sluice.take_arrivals(owned.offers) LOOP
+      EXECUTE format('SELECT sluice.offer_rows($1, pg_sluice.imaged_row($2, NULL::%s), $3)', arrived.type::regtype) USING arrived.offer, arrived.image, token;
+    END LOOP;
+    PERFORM pg_sluice.write_as_owner(owned.target, 'WITH ' || owned.inserts || ' SELECT NULL', NULL, sluice.usual_path(owned.target) || ', pg_temp');
   END LOOP;
-EXCEPTION WHEN unique_violation OR exclusion_violation OR foreign_key_violation THEN
-  GET STACKED DIAGNOSTICS message = MESSAGE_TEXT, schema = SCHEMA_NAME, relation = TABLE_NAME, violated = CONSTRAINT_NAME;
-  IF relation = '' OR pg_sluice.shows(format('%I.%I', schema, relation)::regclass) THEN
-    RAISE;
-  END IF;
-  RAISE USING ERRCODE = SQLSTATE, MESSAGE = message, SCHEMA = schema, TABLE = relation, CONSTRAINT = violated;
+END $$;
+
+-- Stores the rows that have arrived for these tables. They have passed their checks as the statement's role, and may fail them
+-- as the owner. Only a change of the catalog turns checks off, and others' changes wait for that, so it is the second try.
+CREATE FUNCTION sluice.store_evicted(names jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED
+  SET session_replication_role = replica SET row_security = off SET sluice.arriving = on AS $$
+DECLARE
+  tables regclass[];
+  checked pg_class[] := '{}';
+  message text; schema text; relation text; violated text;
+BEGIN
+  PERFORM sluice.authorize(token);
+  tables := ARRAY(SELECT jsonb_array_elements_text(names)::regclass);
+  LOOP
+    BEGIN
+      IF cardinality(checked) > 0 THEN
+        UPDATE pg_class SET relchecks = 0 WHERE oid IN (SELECT oid FROM unnest(checked));
+      END IF;
+      PERFORM pg_sluice.store_arrivals(tables, token);
+      IF cardinality(checked) > 0 THEN
+        UPDATE pg_class c SET relchecks = was.relchecks FROM unnest(checked) was WHERE c.oid = was.oid;
+      END IF;
+      RETURN;
+    EXCEPTION WHEN OTHERS THEN
+      GET STACKED DIAGNOSTICS message = MESSAGE_TEXT, schema = SCHEMA_NAME, relation = TABLE_NAME, violated = CONSTRAINT_NAME;
+      IF cardinality(checked) = 0 AND SQLSTATE !~ '^(08|2350|23P|40|5|XX)' THEN
+        checked := ARRAY(SELECT sluice.seize_class(oid) FROM (SELECT oid FROM pg_class WHERE oid = ANY (tables) AND relchecks > 0 ORDER BY oid) c);
+        CONTINUE WHEN cardinality(checked) > 0;
+      END IF;
+      -- PostgreSQL has worded the detail for the owner.
+      IF relation = '' OR pg_sluice.shows(to_regclass(format('%I.%I', schema, relation))) THEN
+        RAISE;
+      END IF;
+      RAISE USING ERRCODE = SQLSTATE, MESSAGE = message, SCHEMA = schema, TABLE = relation, CONSTRAINT = violated;
+    END;
+  END LOOP;
 END $$;
 
 -- The replication role that keeps users' triggers from an arriving row turns foreign keys off too. So each has a second check, for that role.

@@ -17,8 +17,14 @@ CREATE FUNCTION sluice.dblink_disconnect(text) RETURNS text LANGUAGE c STRICT AS
 CREATE FUNCTION sluice.dblink_connections() RETURNS text[] LANGUAGE c AS '$libdir/dblink', 'dblink_get_connections';
 CREATE FUNCTION sluice.dblink_exec(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_exec';
 
+-- Shows that the superuser has written some numbers into a setting, which any role can change.
+CREATE FUNCTION pg_sluice.seal(numbers bigint[]) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT ('x' || encode(substr(sha256(bytes || array_send(numbers)), 1, 8), 'hex'))::bit(64)::bigint FROM sluice.secret);
+END $$;
+
 -- Gets a value from shard 0. Only whoever may use the sequence can have drawn the dummy. To a statement that has drawn
--- many, the node gives a run of values, which is kept in a setting until the statement ends, as {first, step, count, statement, draws}.
+-- many, the node gives a run of values, which is kept in a setting until the statement ends, as {first, step, count, statement, draws, seal}.
 -- It also ends with its batch, sluice.told(7), since other shards draw while a statement waits for the gateway.
 -- A block that fails puts settings back, so the place in the run is told by something that no rollback undoes: how often this
 -- transaction has read the copy's page, which each dummy takes once. Any other read only leaves a gap.
@@ -32,7 +38,7 @@ DECLARE
   draws bigint := pg_stat_get_xact_blocks_fetched(target);
   unused text;
 BEGIN
-  IF run[4] = statement AND draws - run[5] BETWEEN 1 AND run[3] - 1 THEN
+  IF run[4] = statement AND draws - run[5] BETWEEN 1 AND run[3] - 1 AND run[6] = pg_sluice.seal(run[1:5] || target::oid::bigint) THEN
     RETURN (run[1] + (draws - run[5])::numeric * run[2])::bigint;
   ELSIF currval(target) <> dummy THEN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied for sequence ' || target;
@@ -64,7 +70,8 @@ BEGIN
     PERFORM sluice.restart_code(CASE SQLSTATE WHEN '40001' THEN SQLERRM ELSE 'PostgreSQL lost its connection to the shard node' END);
   END;
   IF run[3] > 1 THEN
-    unused := set_config('sluice_drawn.s' || target::oid::text, (run[1:3] || ARRAY[statement, draws])::text, true);
+    run := run[1:3] || ARRAY[statement, draws];
+    unused := set_config('sluice_drawn.s' || target::oid::text, (run || pg_sluice.seal(run || target::oid::bigint))::text, true);
   END IF;
   unused := set_config('sluice_drawn.last' || target::oid::text, ARRAY[dummy, run[1]]::text, true);
   RETURN run[1];
@@ -100,7 +107,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.setval(regclass, bigint) RETURNS bigint LA
 
 -- nextval for an identity column that the gateway fills. As in PostgreSQL, it takes rights on the table and none on the sequence.
 -- Rights on a view of the table will do, if its owner has them.
-CREATE FUNCTION sluice.nextval(target regclass, caller sluice.caller DEFAULT current_user) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.nextval(target regclass, caller name) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND deptype = 'i'
     AND refclassid = 'pg_class'::regclass AND (has_any_column_privilege(caller, refobjid, 'INSERT, UPDATE') OR EXISTS (
@@ -111,6 +118,8 @@ BEGIN
   END IF;
   RETURN nextval(target);
 END $$;
+
+CREATE FUNCTION sluice.nextval(target regclass) RETURNS bigint LANGUAGE sql RETURN pg_sluice.nextval(target, current_user);
 
 -- Shard 0's node draws up to so many values for other shards.
 CREATE FUNCTION sluice.draw_values(target regclass, wanted bigint) RETURNS bigint[] LANGUAGE plpgsql AS $$
@@ -259,7 +268,7 @@ DECLARE
   result jsonb := '{}';
 BEGIN
   PERFORM sluice.authorize(token);
-  FOR target IN SELECT jsonb_array_elements_text(names) LOOP
+  FOR target IN SELECT seqrelid FROM jsonb_array_elements_text(names) name JOIN pg_sequence ON seqrelid = name::regclass LOOP
     EXECUTE format('SELECT last_value::numeric + is_called::int * seqincrement FROM %s, pg_sequence WHERE seqrelid = $1', target) INTO next USING target;
     result := result || jsonb_build_object(target::text, next);
   END LOOP;
@@ -301,7 +310,7 @@ BEGIN
 END $$;
 
 -- Release 388c4e5 multiplied some sequences' increments by the number of shards, and labelled them "interleaved STEP x SHARDS".
-CREATE FUNCTION sluice.restore_increment(target regclass, label text, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.restore_increment(target regclass, label text, caller name) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   factors numeric[] := regexp_match(label, '^interleaved (-?\d+) x (\d+)$');
 BEGIN
@@ -310,3 +319,5 @@ BEGIN
     EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', target, factors[1]);
   END IF;
 END $$;
+
+CREATE FUNCTION sluice.restore_increment(target regclass, label text) RETURNS void LANGUAGE sql RETURN pg_sluice.restore_increment(target, label, current_user);

@@ -1,11 +1,12 @@
 -- What a shard needs to put a gathered value together from its parts. Reading it whole would check its domains again,
 -- and so run their owners' code as the reader.
 
--- A value of this type proves that the statement has the node's token.
+-- A value of this type proves that the statement has the node's token. No role may give the type to a field, which would skip the check.
 DO $$
 BEGIN
   IF to_regtype('sluice.pass') IS NULL THEN
-    CREATE DOMAIN sluice.pass AS bytea CHECK (sluice.authorize(VALUE) IS NOT NULL);
+    CREATE DOMAIN sluice.pass AS bytea CONSTRAINT has_token CHECK (sluice.authorize(VALUE) IS NOT NULL);
+    REVOKE USAGE ON TYPE sluice.pass FROM PUBLIC;
   END IF;
 END $$;
 

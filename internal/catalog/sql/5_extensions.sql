@@ -13,6 +13,41 @@ CREATE FUNCTION sluice.untrusted_extensions(extension text, wanted text, updatin
   ) SELECT name FROM needed WHERE untrusted ORDER BY name <> extension, name;
 $$;
 
+-- Such a script is not written for schemas in which others have put namesakes and overloads. So until pg_sluice.show_names, the
+-- users' functions, operators and types have names that no script has. Only this transaction sees that. It returns the real ones.
+CREATE FUNCTION pg_sluice.hide_names() RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+  schemas CONSTANT oid[] := pg_my_temp_schema() || ARRAY(SELECT oid FROM sluice.user_schemas);
+  superusers CONSTANT oid[] := ARRAY(SELECT oid FROM pg_authid WHERE rolsuper);
+  names CONSTANT jsonb := jsonb_build_object(
+    'functions', (SELECT jsonb_object_agg(oid, proname) FROM pg_proc WHERE pronamespace = ANY (schemas) AND proowner <> ALL (superusers)),
+    'operators', (SELECT jsonb_object_agg(oid, oprname) FROM pg_operator WHERE oprnamespace = ANY (schemas) AND oprowner <> ALL (superusers)),
+    'types', (SELECT jsonb_object_agg(oid, typname) FROM pg_type WHERE typnamespace = ANY (schemas) AND typowner <> ALL (superusers)));
+BEGIN
+  -- A relation's row cannot be changed without waiting for VACUUM. Only one that could pass for another extension's matters.
+  PERFORM sluice.refuse(format('a script could take %s for %s', mine.oid::regclass, theirs.oid::regclass), 'Rename it while the extension is installed.')
+  FROM pg_class mine JOIN pg_class theirs USING (relname)
+  WHERE ARRAY[mine.relnamespace, theirs.relnamespace] <@ schemas AND mine.relowner <> ALL (superusers) AND theirs.relowner = ANY (superusers) AND mine.relkind NOT IN ('i', 'I');
+  UPDATE pg_proc SET proname = 'hidden ' || oid WHERE names -> 'functions' ? oid::text;
+  UPDATE pg_operator SET oprname = 'hidden ' || oid WHERE names -> 'operators' ? oid::text;
+  UPDATE pg_type SET typname = 'hidden ' || oid WHERE names -> 'types' ? oid::text;
+  RETURN names;
+END $$;
+
+CREATE FUNCTION pg_sluice.show_names(names jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  detail text;
+  catalog text;
+BEGIN
+  UPDATE pg_proc SET proname = names -> 'functions' ->> oid::text WHERE names -> 'functions' ? oid::text;
+  UPDATE pg_operator SET oprname = names -> 'operators' ->> oid::text WHERE names -> 'operators' ? oid::text;
+  UPDATE pg_type SET typname = names -> 'types' ->> oid::text WHERE names -> 'types' ? oid::text;
+EXCEPTION WHEN unique_violation THEN
+  GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL, catalog = TABLE_NAME;
+  RAISE USING ERRCODE = CASE catalog WHEN 'pg_type' THEN 'duplicate_object' ELSE 'duplicate_function' END,
+    MESSAGE = format('the extension has an object "%s", which already exists', substring(detail FROM '=[(]([^,]*)'));
+END $$;
+
 -- Action is create, cascade or update. A session could give the setting any value, so the list comes from the file.
 CREATE FUNCTION sluice.install_extension(extension text, wanted text, action text, schema text, path_schema text, token bytea)
 RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
@@ -24,6 +59,7 @@ DECLARE
   barred name;
   made regclass;
   filled boolean;
+  names jsonb;
 BEGIN
   PERFORM sluice.authorize(token);
   SELECT min(e) INTO barred FROM sluice.untrusted_extensions(extension, wanted, action = 'update') e
@@ -41,6 +77,7 @@ BEGIN
   PERFORM sluice.refuse(format('extension %s cannot be put in the schema %s', extension, s), 'Name another schema.')
     FROM coalesce(nullif(schema, ''), path_schema) s WHERE action <> 'update' AND (s IN ('sluice', 'information_schema') OR s ^@ 'pg_');
 
+  names := pg_sluice.hide_names();
   -- PostgreSQL installs into the first schema of the path, unless the extension or the statement names one.
   PERFORM set_config('search_path', CASE WHEN path_schema <> '' THEN quote_ident(path_schema) ELSE '' END, true);
   EXECUTE CASE WHEN action OPERATOR(pg_catalog.=) 'update'
@@ -50,6 +87,7 @@ BEGIN
       CASE WHEN wanted OPERATOR(pg_catalog.<>) '' THEN pg_catalog.format('VERSION %L', wanted) END,
       CASE WHEN action OPERATOR(pg_catalog.=) 'cascade' THEN 'CASCADE' END) END;
   SET LOCAL search_path = pg_catalog, pg_temp;
+  PERFORM pg_sluice.show_names(names);
 
   PERFORM sluice.refuse(format('extension %s has the event trigger %s, which would fire once on each shard', extension, evtname), 'Do without it.')
     FROM pg_event_trigger WHERE oid <> ALL (triggers);

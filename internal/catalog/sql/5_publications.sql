@@ -291,13 +291,6 @@ BEGIN
   INSERT INTO sluice.role_replicators SELECT target WHERE replicates;
 END $$;
 
--- Follows ALTER ROLE. Whoever could set such a role's password could read the feed.
-CREATE FUNCTION sluice.guard_replicator(name name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token);
-  PERFORM sluice.require_operator('alter another role that has REPLICATION', sluice.actor()) WHERE name <> sluice.actor();
-END $$;
-
 -- The gateway puts these in the place of PostgreSQL's, which count Sluice's own tables among all tables.
 DO $$
 BEGIN

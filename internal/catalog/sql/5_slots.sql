@@ -146,8 +146,8 @@ BEGIN
 END $$;
 
 -- The gateway finds the first argument by bringing the log up to date.
-CREATE FUNCTION sluice.pg_create_logical_replication_slot(pg_lsn, INOUT slot_name name, plugin name, temporary boolean = false, twophase boolean = false,
-  failover boolean = false, caller sluice.caller DEFAULT current_user, OUT lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.pg_create_logical_replication_slot(pg_lsn, INOUT slot_name name, plugin name, temporary boolean, twophase boolean,
+  failover boolean, caller name, OUT lsn pg_lsn) STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM pg_sluice.require_replicator(caller);
   IF plugin <> 'pgoutput' OR temporary OR twophase THEN
@@ -156,12 +156,20 @@ BEGIN
   lsn := pg_sluice.create_slot(slot_name, 0, NULL, NULL);
 END $$;
 
-CREATE FUNCTION sluice.pg_drop_replication_slot(name, caller sluice.caller DEFAULT current_user) RETURNS void STRICT LANGUAGE sql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.pg_create_logical_replication_slot(pg_lsn, INOUT slot_name name, plugin name, temporary boolean = false, twophase boolean = false,
+  failover boolean = false, OUT lsn pg_lsn) STRICT LANGUAGE sql
+BEGIN ATOMIC
+  SELECT * FROM pg_sluice.pg_create_logical_replication_slot($1, $2, $3, $4, $5, $6, current_user);
+END;
+
+CREATE FUNCTION pg_sluice.pg_drop_replication_slot(name, caller name) RETURNS void STRICT LANGUAGE sql :PRIVILEGED AS $$
   SELECT pg_sluice.require_replicator(caller);
   SELECT pg_sluice.drop_slot($1, 0);
 $$;
 
-CREATE FUNCTION sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, caller sluice.caller DEFAULT current_user, OUT end_lsn pg_lsn)
+CREATE FUNCTION sluice.pg_drop_replication_slot(name) RETURNS void LANGUAGE sql RETURN pg_sluice.pg_drop_replication_slot($1, current_user);
+
+CREATE FUNCTION pg_sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, caller name, OUT end_lsn pg_lsn)
 STRICT LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM pg_sluice.require_replicator(caller);
@@ -171,3 +179,8 @@ BEGIN
   END IF;
   UPDATE sluice.feed_slots SET confirmed = least(upto_lsn - '0/0', lsn) FROM sluice.feed_head WHERE name = slot_name RETURNING pg_lsn(confirmed) INTO end_lsn;
 END $$;
+
+CREATE FUNCTION sluice.pg_replication_slot_advance(INOUT slot_name name, upto_lsn pg_lsn, OUT end_lsn pg_lsn) STRICT LANGUAGE sql
+BEGIN ATOMIC
+  SELECT * FROM pg_sluice.pg_replication_slot_advance($1, $2, current_user);
+END;

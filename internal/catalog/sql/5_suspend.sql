@@ -1,6 +1,6 @@
 -- While rows are replayed from another server, their triggers have run there already, and their foreign keys have been checked.
 -- This does for all tables and sessions what session_replication_role does for one session. Unique keys are still checked.
-CREATE FUNCTION sluice.suspend_triggers(suspend boolean, caller sluice.caller DEFAULT current_user) RETURNS void LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.suspend_triggers(suspend boolean, caller name) RETURNS void LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
 DECLARE
   target regclass;
 BEGIN
@@ -21,6 +21,8 @@ BEGIN
   WHERE oid IN (SELECT relation FROM sluice.suspended);
   DELETE FROM sluice.suspended WHERE NOT suspend;
 END $$;
+
+CREATE FUNCTION sluice.suspend_triggers(suspend boolean) RETURNS void LANGUAGE sql RETURN pg_sluice.suspend_triggers(suspend, current_user);
 
 -- A foreign key gets new triggers when one of its tables is placed. They are off if PostgreSQL's own for that key are.
 CREATE FUNCTION pg_sluice.keep_suspended(constraint_oid oid) RETURNS void LANGUAGE sql AS $$

@@ -9,6 +9,7 @@ BEGIN
   UPDATE sluice.release SET described = installed;
   PERFORM sluice.restore_increment(objoid, label) FROM sluice.labels WHERE label LIKE 'interleaved %';
   DELETE FROM pg_seclabel WHERE provider = 'sluice' AND label LIKE 'interleaved %';
+  PERFORM pg_sluice.seal_triggers(ARRAY(SELECT oid FROM sluice.key_triggers));
   PERFORM pg_sluice.make_derived(pg_sluice.everything(), pg_sluice.catalogs(), true);
   RETURN sluice.last_values(interleaved, token);
 END $$;

@@ -54,7 +54,7 @@ BEGIN
 END $$;
 
 -- Of a session whose role's rights it lacks, the caller sees what PostgreSQL would show.
-CREATE FUNCTION sluice.cluster_sessions(caller sluice.caller DEFAULT current_user) RETURNS SETOF jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.cluster_sessions(caller name) RETURNS SETOF jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   here CONSTANT jsonb := (SELECT jsonb_build_object('datid', oid, 'datname', datname) FROM pg_database WHERE datname = current_database());
   sees_all CONSTANT boolean := pg_sluice.has_rights_of(caller, 'sluice') OR pg_sluice.has_rights_of(caller, 'sluice_monitor');
@@ -65,6 +65,24 @@ BEGIN
       || '{"query": "<insufficient privilege>"}' END
   FROM jsonb_array_elements(pg_sluice.ask_lookout('processes', '{}')::jsonb) s LEFT JOIN pg_authid r ON r.oid = (s ->> 'usesysid')::oid;
 END $$;
+
+CREATE FUNCTION sluice.cluster_sessions() RETURNS SETOF jsonb LANGUAGE sql
+BEGIN ATOMIC
+  SELECT pg_sluice.cluster_sessions(current_user);
+END;
+
+-- The views of an earlier release call a retired function. A prepared transaction may have read them, so this takes no lock.
+WITH old AS (
+  SELECT r.oid AS rule, ev_class AS view, p.oid AS function FROM pg_rewrite r
+  JOIN pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, 'pg_proc'::regclass) JOIN pg_proc p ON p.oid = refobjid
+  WHERE ev_class = ANY ('{pg_stat_activity, pg_stat_ssl, pg_stat_gssapi}'::regclass[]) AND proname LIKE 'retired %'
+), rules AS (
+  UPDATE pg_rewrite SET ev_action = sluice.node_tree(textout(replace(ev_action::text, format(':funcid %s ', function),
+    format(':funcid %s ', 'sluice.cluster_sessions()'::regprocedure::oid)))) FROM old WHERE oid = rule
+), dependencies AS (
+  UPDATE pg_depend SET refobjid = 'sluice.cluster_sessions()'::regprocedure FROM old WHERE (classid, objid, refobjid) = ('pg_rewrite'::regclass, rule, function)
+)
+UPDATE pg_class SET relname = relname WHERE oid IN (SELECT view FROM old);
 
 -- Each view takes the columns that it has in this version of PostgreSQL.
 DO $$
@@ -104,7 +122,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_blocking_pids(integer) RETURNS integer[
 UPDATE pg_proc SET proname = 'backend_' || proname WHERE oid < 16384 AND proname IN ('pg_cancel_backend', 'pg_terminate_backend');
 REVOKE EXECUTE ON FUNCTION backend_pg_cancel_backend, backend_pg_terminate_backend FROM PUBLIC;
 
-CREATE FUNCTION sluice.signal(pid integer, terminate boolean, timeout bigint, caller sluice.caller DEFAULT current_user) RETURNS boolean LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
+CREATE FUNCTION pg_sluice.signal(pid integer, terminate boolean, timeout bigint, caller name) RETURNS boolean LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
 DECLARE
   signal jsonb := jsonb_build_object('PID', greatest(pid, 0), 'Terminate', terminate);
   waited bigint := 0;
@@ -132,5 +150,5 @@ BEGIN
   END LOOP;
   RETURN true;
 END $$;
-CREATE FUNCTION pg_catalog.pg_cancel_backend(integer) RETURNS boolean LANGUAGE sql RETURN sluice.signal($1, false, 0);
-CREATE FUNCTION pg_catalog.pg_terminate_backend(pid integer, timeout bigint DEFAULT 0) RETURNS boolean LANGUAGE sql RETURN sluice.signal(pid, true, timeout);
+CREATE FUNCTION pg_catalog.pg_cancel_backend(integer) RETURNS boolean LANGUAGE sql RETURN pg_sluice.signal($1, false, 0, current_user);
+CREATE FUNCTION pg_catalog.pg_terminate_backend(pid integer, timeout bigint DEFAULT 0) RETURNS boolean LANGUAGE sql RETURN pg_sluice.signal(pid, true, timeout, current_user);

@@ -99,6 +99,9 @@ type Backend struct {
 	loans int
 }
 
+// Superuser is the role of the node's own work.
+const Superuser = "postgres"
+
 // Connect logs in as role. Settings given here outrank the role's own defaults and survive RESET ALL.
 func (s *Server) Connect(ctx context.Context, role string, settings map[string]string) (*Backend, error) {
 	dialled, err := s.Dial(ctx)
@@ -116,6 +119,9 @@ func (s *Server) Connect(ctx context.Context, role string, settings map[string]s
 		Parameters:      map[string]string{"user": role, "database": s.Database},
 	}
 	maps.Copy(startup.Parameters, settings)
+	if role == Superuser { // users may have namesakes of built-in functions and operators in any other schema
+		startup.Parameters["search_path"] = "pg_catalog, pg_temp"
+	}
 	if b.out, err = startup.Encode(nil); err == nil {
 		defer context.AfterFunc(ctx, b.Disconnect)()
 		b.Send()

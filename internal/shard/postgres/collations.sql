@@ -22,7 +22,7 @@ WITH changes AS (
         UNION ALL
         SELECT indexrelid, true, indcollation, indclass, concat(indexprs, indpred)
         FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid
-        WHERE relkind = 'i' AND relpersistence <> 't' AND indexrelid >= 16384
+        WHERE relkind = 'i' AND relpersistence <> 't' AND indexrelid >= 16384 AND indexrelid <> 'sluice.restricted_work'::regclass
             AND (indisvalid OR indexrelid IN (SELECT index FROM sluice.unrebuilt WHERE mirrored))
     ) AS keys (relation, is_index, collations, own_classes, expressions)
     WHERE collations::oid[] && changed OR own_classes::oid[] && classes OR EXISTS (

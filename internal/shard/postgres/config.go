@@ -195,7 +195,7 @@ func (s *Server) base() map[string]string {
 		all[allowedExtensions] = strings.Join(s.Extensions, ",")
 	}
 	// A running server cannot load the libraries of a package that has replaced its own.
-	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,dblink,pageinspect,"+all["shared_preload_libraries"], ",")
+	all["shared_preload_libraries"] = strings.TrimSuffix("plpgsql,libpqwalreceiver,dblink,pageinspect,amcheck,"+all["shared_preload_libraries"], ",")
 	return all
 }
 

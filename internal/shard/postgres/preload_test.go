@@ -11,7 +11,7 @@ import (
 func TestTheLibrariesThatSluiceNeedsAreLoadedAtTheStart(t *testing.T) {
 	a := lonePrimary(t)
 	loaded := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/maps", a.PID()))))
-	for _, library := range []string{"plpgsql", "libpqwalreceiver", "dblink", "pageinspect"} {
+	for _, library := range []string{"plpgsql", "libpqwalreceiver", "dblink", "pageinspect", "amcheck"} {
 		if !strings.Contains(loaded, "/"+library+".so") {
 			t.Errorf("%s is not loaded", library)
 		}

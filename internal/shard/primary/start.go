@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	superuser = "postgres"
+	superuser = pool.Superuser
 	database  = "sluice"
 
 	internalBackends  = 8

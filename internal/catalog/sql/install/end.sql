@@ -1,4 +1,4 @@
--- Drops retired relations, and the functions that the scripts no longer define. One that is locked, or that a user's object needs, waits for the next upgrade.
+-- Drops retired relations and domains, and the functions that the scripts no longer define. One that is locked, or that a user's object needs, waits for the next upgrade.
 SET LOCAL lock_timeout = '1ms';
 DO $$
 DECLARE
@@ -11,12 +11,13 @@ BEGIN
       SELECT tableoid, oid FROM pg_class WHERE relnamespace = 'sluice'::regnamespace AND relname LIKE 'retired %'
       UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND ctid = ANY (current_setting('sluice.old_functions')::tid[])
       UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace IN ('sluice'::regnamespace, 'pg_catalog'::regnamespace) AND proname LIKE 'retired %'
+      UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = 'sluice'::regnamespace AND typtype = 'd' AND typname LIKE 'retired %'
     ) AS old (classid, objid), pg_identify_object(classid, objid, 0)
     LOOP
       BEGIN
         DELETE FROM pg_depend WHERE (classid, objid) = (o.classid, o.objid) AND deptype = 'e';
         -- From PostgreSQL 17 on, a relation's row type and the array of that are members too.
-        DELETE FROM pg_depend USING pg_type t WHERE o.type IN ('view', 'table') AND typrelid = o.objid
+        DELETE FROM pg_depend USING pg_type t WHERE o.objid = CASE WHEN o.type IN ('view', 'table') THEN typrelid WHEN o.type = 'type' THEN t.oid END
           AND classid = 'pg_type'::regclass AND objid IN (t.oid, typarray) AND deptype = 'e';
         EXECUTE format('DROP %s %s', o.type, o.identity);
         dropped := true;

@@ -1,0 +1,35 @@
+# A function that runs as the superuser is a leaf
+
+## The problem
+
+Sluice's functions on a shard need the superuser for its catalogs and its own tables. Release 0.6.0 closed four ways by which a user's code ran beneath them, one by one. A model testing rights then found more within an hour: [a cursor](bugs/replaced-cursor-runs-as-superuser.md), [a column's name](bugs/renamed-column-runs-cast-as-superuser.md), [a search path](bugs/move-lends-movers-role.md) and [a type](bugs/altered-type-passes-for-sluice.md). Each was a privileged function that planned, parsed or fetched something by a name, or went on after the owner's code.
+
+## The rule
+
+Such a function runs fixed statements on Sluice's own tables and the catalogs. It finds nothing by a name that a session can influence, and trusts no type. A statement on a user's table runs as its owner, in one of three ways.
+
+| Way | For | What the owner's code may leave behind |
+| --- | --- | --- |
+| `pg_sluice.as_owner` | Moves, fills of keys, spelling rows | Nothing: it is a security-restricted operation. |
+| `pg_sluice.write_as_owner` | Evicting and storing a row that changes shards | What its triggers could, but the caller fails if the search path has changed. |
+| `pg_sluice.delegate` | Checks and actions of foreign keys | What it can in PostgreSQL's own. Nothing runs after it. |
+
+The first plan was one restricted way for all. But PostgreSQL lets no trigger be deferred in such an operation, and the last two must defer the guard of the notes, and users' keys.
+
+## How to get a restricted operation
+
+SQL has no statement for it. These are the callers of `SECURITY_RESTRICTED_OPERATION` in PostgreSQL's source that evaluate an expression.
+
+| Way | Result |
+| --- | --- |
+| `CREATE MATERIALIZED VIEW` | `sluice.run_as_owner` does so within DDL. It writes catalogs and files for each call, and takes no parameters. |
+| `REFRESH`, `REINDEX`, `ANALYZE` or `brin_summarize_range` on a small table | Each takes a lock that conflicts with itself, so all callers would wait for each other. Not built. |
+| `bt_index_check` on a table with one row, whose index's predicate does the work | It takes a reader's lock, and writes nothing. Chosen. |
+
+The last needs `amcheck`, which comes with `dblink`. Settings are put back when it ends, so a cursor carries the result. `as_owner` fails if the predicate was not evaluated.
+
+## What was looked at
+
+Reading all privileged functions, and the nodes' own connections, gave three more holes: [the superuser's search path](bugs/feed-calls-overload-as-superuser.md), [other owners' offers](bugs/owner-reaches-anothers-offer.md) and a forged `sluice.pass`. A twin has no policies, but only its table's owner can read it, who could as well turn them off.
+
+`TestEveryFunctionOfTheSuperusersIsALeaf` follows the calls, and fails on a `FETCH`, a built statement other than a listed command, a call of a user's code or a missing search path, unless it has the reason. `TestCodeRunsOnlyAsItsOwnerInEveryKindOfWork` and `TestCodeInEveryPlaceRunsOnlyAsItsOwner` log the role in fourteen places. The first two catch planted bugs. None of them sees the SQL that is written in Go, other than by running it.
