@@ -152,7 +152,6 @@ func Run(ctx context.Context, cfg Config) error {
 	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
 	admission.Locate(cluster.Machine)
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size()), admission) })
-	background.Go(func() { admission.WatchForPauses(links) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})
 	if level.Current == link.Version { // or else that is for `sluice upgrade`, once every shard has installed
 		if err := ddl.NewRunner(txns).Upgrade(ctx, cluster, clock); err != nil {

@@ -3,8 +3,8 @@
 // A Gate has one window for each shard, which narrows while work queues for that shard's backends, or on the way there.
 // It has another for each machine, since shards share its processors. That narrows while those are saturated, and round trips show a queue.
 // Attempts that do not fit wait here, where they hold nothing. Arrivals are refused only when a crowd has a
-// long wait ahead and does not shrink, its clients are an open loop (loop.go) or have gathered at a few bad shards
-// (balance.go), and no stall explains it (arrears.go).
+// long wait ahead and does not shrink, and no stall explains it (arrears.go). How its clients would answer
+// a wait does not count, since a backlog and a closed loop send the same bytes. See journal/any-crowd.md.
 //
 // Slow statements and waits for locks never narrow a window by themselves, since turning others
 // away would not shorten them. Nor does a congested shard hold up an attempt that starts elsewhere.
@@ -16,7 +16,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -63,9 +62,10 @@ type Gate struct {
 	bounds   bounds
 	gateways func() int
 	machine  func(shard int) int
-	// after is time.AfterFunc, and tell a send, but for tests.
-	after func(time.Duration, func())
-	tell  func(chan error, error)
+	// after is time.AfterFunc, tell a send and strain the process's own, but for tests.
+	after  func(time.Duration, func())
+	tell   func(chan error, error)
+	strain func() strain.Level
 
 	shards, machines lines
 
@@ -74,17 +74,10 @@ type Gate struct {
 	ticking  bool
 	ticked   time.Time
 	shedding shedding
-	mood     mood
 	// tally has the counts of this interval's demand.
 	tally demand
 	// allowance is how many more may be refused in this interval.
 	allowance int
-	// dazed counts down the intervals after the gateway has been paused.
-	dazed int
-	// openAt is when all sessions with a place were last taken for an open loop's.
-	openAt time.Time
-	// loads is tick's own.
-	loads []load
 }
 
 // NewGate returns the Gate for a cluster of that many shards. It also holds new transactions
@@ -119,8 +112,8 @@ func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b boun
 	g.gateways, g.machine = func() int { return 1 }, func(shard int) int { return shard }
 	g.after = func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	g.tell = func(to chan error, verdict error) { to <- verdict }
-	g.shedding = shedding{delay: float64(maxDelay) / float64(interval), calm: true}
-	g.mood = g.shedding.mood()
+	g.strain = strain.Now
+	g.shedding = shedding{delay: float64(maxDelay) / float64(interval)}
 	g.shards.at(shards - 1)
 	return g
 }
@@ -154,8 +147,8 @@ type Sample struct {
 	Wire time.Duration
 	// Strain is that on the shard, or on the way there.
 	Strain strain.Level
-	// Straggles says that the shard is far slower than the rest, and Ailing that it is short of processors that other machines do not share.
-	Straggles, Ailing bool
+	// Straggles says that the shard is far slower than the rest.
+	Straggles bool
 }
 
 // Report takes no lock. A lost race between two reports does no harm.
@@ -170,23 +163,20 @@ func (g *Gate) Report(shard int, s Sample) {
 		l.wire.report(s.Wire)
 	}
 	if s.Straggles { // so it says nothing of its machine
-		l.reportTrip(s.Trip, s.Strain, true)
+		l.reportTrip(s.Trip, s.Strain)
 		return
 	}
-	l.reportTrip(s.Trip, min(s.Strain, strain.Busy), false)
+	l.reportTrip(s.Trip, min(s.Strain, strain.Busy))
 	m := g.machineOf(shard)
 	m.others.report(0)
-	m.reportTrip(s.Trip, s.Strain, s.Ailing)
+	m.reportTrip(s.Trip, s.Strain)
 }
 
-func (l *line) reportTrip(trip time.Duration, level strain.Level, ails bool) {
+func (l *line) reportTrip(trip time.Duration, level strain.Level) {
 	if trip > 0 {
 		l.trips.report(trip)
 	}
 	l.strains.report(level)
-	if ails && !l.ails.Load() {
-		l.ails.Store(true)
-	}
 }
 
 // Excuse keeps refusals from beginning for a while. It is for work that has waited for a
@@ -195,36 +185,6 @@ func (g *Gate) Excuse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.shedding.excuse()
-	g.keepTicking()
-}
-
-// WatchForPauses runs until ctx ends. A crowd that forms while the gateway stands still hides how it came about,
-// so its sessions are taken for an open loop's unless they have shown otherwise.
-func (g *Gate) WatchForPauses(ctx context.Context) {
-	for {
-		began, used := alarm.Now(), processorTime()
-		select {
-		case <-alarm.Pulse():
-		case <-ctx.Done():
-			return
-		}
-		// A pulse is also late behind a crowd, but then the gateway has been working.
-		if took := alarm.Now() - began; took > alarm.Period*3/2 && processorTime()-used < took/4 {
-			g.daze()
-		}
-	}
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func (g *Gate) daze() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.dazed = 2 * strainLag
 	g.keepTicking()
 }
 
@@ -256,17 +216,10 @@ func (g *Gate) pressure(shard int) int64 {
 // Enter admits an attempt to a shard and returns nil, or returns a channel that
 // will admit or refuse it. Whatever happens, the caller must Leave.
 func (g *Gate) Enter(p *Place, shard int, claim Claim) <-chan error {
-	now := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.keepTicking()
-	if claim != Retry {
-		p.rhythm.arrive(now, g.mood.calm, g.mood.era)
-	}
-	if g.tally.held++; p.served && now.Sub(p.rhythm.leftAt) < g.mood.straightBack {
-		g.tally.returned++
-	}
-	p.entered = now
+	g.tally.held++
 	p.gate, p.claim, p.machine.line, p.shard.line = g, claim, g.machineOf(shard), g.shards.at(shard)
 	if p.machine.admits(claim) {
 		p.proceed(p.machine.line)
@@ -292,30 +245,21 @@ func (g *Gate) tick() {
 	now := time.Now()
 	span := max(float64(now.Sub(g.ticked))/float64(interval), 1)
 	g.ticked = now
-	g.allowance = g.shedding.allowance(strain.Now()) // first, so that the overdue go before new arrivals
+	g.allowance = g.shedding.allowance(g.strain()) // first, so that the overdue go before new arrivals
 	all := g.tally
 	g.tally = demand{held: all.held}
-	if g.dazed > 0 || g.shedding.loop.shown {
-		g.openAt = now
-	}
 	g.fitBounds()
 	var busy bool
-	var held int
 	for _, kind := range [...]*lines{&g.shards, &g.machines} {
-		g.loads = g.loads[:0]
 		for _, l := range kind.all() {
-			g.loads = append(g.loads, l.tick(g, min(span, lifetime), &all))
+			l.tick(g, min(span, lifetime), &all)
 			busy = busy || l.busy()
 		}
-		held += g.shedding.balance.heldUp(g.loads)
 	}
-	g.dazed = max(g.dazed-1, 0)
-	g.shedding.balance.observe(all, held)
-	g.shedding.advance(all, min(span, warmUp))
-	if g.mood = g.shedding.mood(); g.shedding.phase == refusing {
+	if g.shedding.advance(all, min(span, warmUp)); g.shedding.phase == refusing {
 		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
 	}
-	if busy || g.dazed > 0 || !g.shedding.atRest() {
+	if busy || !g.shedding.atRest() {
 		g.keepTicking()
 	}
 }

@@ -48,7 +48,7 @@ func (s *shard) transactAt(place *Place) error {
 			s.sleep(distance)
 			s.gate.Report(s.number, Sample{Trip: distance + delay + s.service, Wire: distance + delay})
 		case s.processors && delay > 0:
-			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated, Ailing: true})
+			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Trip: delay + s.service, Strain: strain.Saturated})
 		case !s.silent:
 			s.gate.Report(s.number, Sample{Read: s.claim == Reading, Queued: delay, Trip: delay + s.service})
 		}
@@ -78,7 +78,11 @@ func (s *shard) offer(load float64, lasting time.Duration) (used float64, p99 ti
 }
 
 func withShards(t *testing.T, test func(t *testing.T, first, second *shard)) {
-	simulate(t, 2, func(t *testing.T, w *world) {
+	withDelay(t, DefaultMaxDelay, test)
+}
+
+func withDelay(t *testing.T, delay time.Duration, test func(t *testing.T, first, second *shard)) {
+	simulateWith(t, 2, delay, func(t *testing.T, w *world) {
 		model := func(n int) *shard {
 			return &shard{world: w, number: n, workers: w.semaphore(16), service: 4 * time.Millisecond}
 		}
@@ -141,7 +145,7 @@ func TestClosedLoopIsNeverRefused(t *testing.T) {
 
 // A thousand sessions wait a quarter of a second each, and none much longer than the rest.
 func TestClosedLoopIsFair(t *testing.T) {
-	withShards(t, func(t *testing.T, s, _ *shard) {
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
 		clients := s.group()
 		for range 1000 {
 			clients.Go(func() {

@@ -17,7 +17,7 @@ const (
 )
 
 // tick moves the window by what has been reported, and admits or refuses those that wait. It adds the rest to the demand.
-func (l *line) tick(g *Gate, span float64, all *demand) load {
+func (l *line) tick(g *Gate, span float64, all *demand) {
 	arrived := float64(l.arrived) / span
 	l.arrived = 0
 	if l.pressed++; l.waiting() == 0 {
@@ -26,32 +26,17 @@ func (l *line) tick(g *Gate, span float64, all *demand) load {
 	l.measure(span)
 	l.moveWindow(g.shedding.phase != orderly || g.shedding.crowded)
 	l.age()
-	if all.standing += len(l.queue); l.congested > 0 && len(l.queue) > 0 {
+	if l.congested > 0 && len(l.queue) > 0 {
 		all.waiting += len(l.queue)
 		all.capacity += l.capacity
 	}
-	load := l.load()
-	l.exempt = g.shedding.phase == refusing && !g.shedding.loop.open() && !load.ailing
 	l.shed(&g.shedding, g.maxDelay, arrived)
 	l.serve()
 	l.pressure.Store(int64(l.congested + l.waiting()))
-	return load
 }
 
 // busy reports whether another interval must follow.
 func (l *line) busy() bool { return l.flying > 0 || l.congested > 0 || l.capacity > 0.1 }
-
-// load remembers an ailment for a while, since a narrow window hides it.
-func (l *line) load() load {
-	if l.ailed = max(l.ailed-1, 0); l.ails.Swap(false) {
-		l.ailed = spell
-	}
-	return load{
-		rate: l.rate / float64(max(l.shards, 1)), waiting: len(l.queue),
-		ailing: l.congested > 0 && l.ailed > 0,
-		roomy:  l.congested == 0 && len(l.queue) == 0 && l.ailed == 0,
-	}
-}
 
 func (l *line) moveWindow(overloaded bool) {
 	readsHeard, readsStood := l.reads.end()
@@ -101,7 +86,7 @@ func (l *line) age() {
 func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	l.short = max(int(l.capacity*s.delay/4), l.floor)
 	for s.phase == refusing && (len(l.queue) > 2*l.short || l.overdue(delay)) || s.crowded && l.overdue(longestWait*delay) {
-		if !l.refuse(l.queue[0], s.spells) {
+		if !l.refuse(l.queue[0]) {
 			break
 		}
 	}

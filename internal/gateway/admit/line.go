@@ -13,7 +13,6 @@ type line struct {
 	trips         trips
 	wire          wire
 	strains       strains
-	ails          atomic.Bool
 	// pressure ranks the lines, as of the last interval.
 	pressure atomic.Int64
 
@@ -34,10 +33,6 @@ type line struct {
 	pressed int
 	// readsCongested is as window.congested, for the congestion that reads have met.
 	readsCongested int
-	// ailed counts down the intervals since a Sample was Ailing, and ails says that one of this interval was.
-	ailed int
-	// exempt says that the present refusals are only for other lines, which ail.
-	exempt bool
 }
 
 // lines has one for each number that has been named, as a shard's is after a split.
@@ -73,13 +68,14 @@ func (l *line) admits(claim Claim) bool {
 }
 
 // refuse turns away p, which is at one end of the queue, and reports whether it may.
-func (l *line) refuse(p *Place, spell int) bool {
+func (l *line) refuse(p *Place) bool {
 	g := p.gate
-	if l.congested == 0 || l.exempt || g.allowance <= 0 {
+	if l.congested == 0 || g.allowance <= 0 {
 		return false
 	}
-	if g.allowance--; p.refusedIn != spell {
-		p.refusedIn = spell
+	g.allowance--
+	if g.tally.refusals++; p.refusedIn != g.shedding.spells {
+		p.refusedIn = g.shedding.spells
 		g.tally.refused++
 	}
 	p.leaveQueue()

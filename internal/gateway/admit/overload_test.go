@@ -37,7 +37,7 @@ func TestAStepInLoadIsRefusedBeforeItsQueueIsLong(t *testing.T) {
 }
 
 func TestALargeClosedLoopWaitsItsTurn(t *testing.T) {
-	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+	forSessions(t, patient, func(t *testing.T, s *shard, sessions int) {
 		s.loopOver(sessions, 12*time.Second, func(*rand.Rand) *shard { return s })
 		turn := s.service * time.Duration(sessions/s.workers.size)
 		if s.refused > 0 || s.quantile(0.99) > turn*4/3 {
@@ -48,8 +48,8 @@ func TestALargeClosedLoopWaitsItsTurn(t *testing.T) {
 
 // Its turn would come after half a minute.
 func TestAClosedLoopTooLargeToWaitIsRefusedSlowly(t *testing.T) {
-	const sessions, limit = 10_000, longestWait * DefaultMaxDelay
-	withShards(t, func(t *testing.T, s, _ *shard) {
+	const sessions, limit = 10_000, patient
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
 		s.service = 50 * time.Millisecond
 		s.loopOver(sessions, 3*limit, func(*rand.Rand) *shard { return s })
 		if s.refused == 0 || s.refused > 3*sessions || s.quantile(1) > limit*3/2 {

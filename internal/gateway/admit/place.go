@@ -14,15 +14,11 @@ type Place struct {
 	machine, shard ticket
 	claim          Claim
 	// since is when it began to wait, if it has.
-	entered, since time.Time
-	queue          *[]*Place  // nil unless it is waiting
-	verdict        chan error // nil unless it has waited
-	// These outlast Leave, since a session uses one Place for all its transactions. served says that the last one ran, after a wait or as its first.
+	since   time.Time
+	queue   *[]*Place  // nil unless it is waiting
+	verdict chan error // nil unless it has waited
+	// refusedIn is the last spell that refused it. That outlasts Leave, since a session uses one Place for all its transactions.
 	refusedIn int
-	served    bool
-	rhythm    rhythm
-	// last has the lines of the last one.
-	last [2]*line
 }
 
 // ticket is a Place's part in one line.
@@ -41,14 +37,8 @@ func (p *Place) Leave() {
 	if g == nil {
 		return
 	}
-	now := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.openAt.Before(p.entered) {
-		p.rhythm.presumePaced(g.shedding.loop.era)
-	}
-	next := Place{refusedIn: p.refusedIn, rhythm: p.rhythm, last: [2]*line{p.machine.line, p.shard.line}}
-	next.rhythm.leftAt = now
 	g.tally.held--
 	switch {
 	case p.machine.passed:
@@ -56,17 +46,13 @@ func (p *Place) Leave() {
 		if p.shard.ended++; p.claim != Retry {
 			g.tally.ended++
 		}
-		if !p.since.IsZero() || p.last[0] == nil {
-			g.tally.served++
-			next.served = true
-		}
 	case p.queue != nil:
 		i := slices.Index(*p.queue, p)
 		*p.queue = slices.Delete(*p.queue, i, i+1)
 	}
 	p.shard.discount()
 	p.machine.discount()
-	*p = next
+	*p = Place{refusedIn: p.refusedIn}
 }
 
 // WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then counts in no other shard's window.
@@ -122,8 +108,7 @@ func (p *Place) proceed(from *line) {
 
 // wait puts p at the end of one of a line's queues.
 func (p *Place) wait(l *line) {
-	g, first := p.gate, p.verdict == nil
-	if first {
+	if p.verdict == nil {
 		p.since, p.verdict = time.Now(), make(chan error, 1)
 	}
 	if p.claim == Retry || p.shard.passed {
@@ -131,16 +116,8 @@ func (p *Place) wait(l *line) {
 		return
 	}
 	p.queue, l.queue = &l.queue, append(l.queue, p)
-	if l.arrived++; first {
-		if g.tally.queued++; p.rhythm.paced(g.mood.era) {
-			g.tally.paced++
-		}
-		if p.last[0] != nil && !slices.Contains(p.last[:], l) {
-			g.tally.roaming++
-		}
-	}
-	if g.mood.spell > 0 && len(l.queue) > l.short {
-		l.refuse(p, g.mood.spell)
+	if l.arrived++; p.gate.shedding.phase == refusing && len(l.queue) > l.short {
+		l.refuse(p)
 	}
 }
 

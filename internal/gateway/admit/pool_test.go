@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sluicedb/sluice/internal/strain"
 )
 
 // pool is an application's sessions, which take its transactions from one backlog.
@@ -69,17 +71,17 @@ func (p *pool) wantShed(t *testing.T) {
 	}
 }
 
-func forSessions(t *testing.T, test func(t *testing.T, s *shard, sessions int)) {
+func forSessions(t *testing.T, delay time.Duration, test func(t *testing.T, s *shard, sessions int)) {
 	for _, sessions := range []int{800, 1667, 10000} {
 		t.Run(fmt.Sprint(sessions), func(t *testing.T) {
-			withShards(t, func(t *testing.T, s, _ *shard) { test(t, s, sessions) })
+			withDelay(t, delay, func(t *testing.T, s, _ *shard) { test(t, s, sessions) })
 		})
 	}
 }
 
 // The stall leaves every session with work in arrears, and the excuse lets that grow for five seconds.
 func TestAnOpenLoopInArrearsIsRefused(t *testing.T) {
-	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+	forSessions(t, DefaultMaxDelay, func(t *testing.T, s *shard, sessions int) {
 		p := newPool(s, sessions, 21*time.Second)
 		p.offer(0.7, 0, 11*time.Second)
 		s.gate.Excuse()
@@ -89,25 +91,24 @@ func TestAnOpenLoopInArrearsIsRefused(t *testing.T) {
 }
 
 func TestAnOpenLoopThatBeginsDuringAPauseIsRefused(t *testing.T) {
-	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+	forSessions(t, DefaultMaxDelay, func(t *testing.T, s *shard, sessions int) {
 		p := newPool(s, sessions, 3*time.Second)
-		s.gate.daze()
 		p.offer(1.4, 2*time.Second, 8*time.Second)
 		p.wantShed(t)
 	})
 }
 
 func TestAClosedLoopWaitsThroughAPause(t *testing.T) {
-	withShards(t, func(t *testing.T, s, _ *shard) {
-		s.after(3*time.Second, s.gate.daze)
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
+		s.after(2*time.Second, func() { s.spawn(func() { s.stall(s.workers.size, 2*time.Second) }) })
 		if s.loopOver(1667, 8*time.Second, func(*rand.Rand) *shard { return s }); s.refused > 0 {
 			t.Errorf("%d were refused", s.refused)
 		}
 	})
 }
 
-func TestSessionsThatTurnToAClosedLoopAreRefusedOnlyAtFirst(t *testing.T) {
-	withShards(t, func(t *testing.T, s, _ *shard) {
+func TestSessionsThatTurnToAClosedLoopWait(t *testing.T) {
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
 		clients := s.group()
 		for i := range 1667 {
 			clients.Go(func() {
@@ -122,17 +123,15 @@ func TestSessionsThatTurnToAClosedLoopAreRefusedOnlyAtFirst(t *testing.T) {
 				}
 			})
 		}
-		s.sleep(23 * time.Second)
-		first := s.refused
-		if clients.Wait(); first == 0 || s.refused > first {
-			t.Errorf("%d were refused at first, and %d later", first, s.refused-first)
+		if clients.Wait(); s.refused > 0 {
+			t.Errorf("%d were refused", s.refused)
 		}
 	})
 }
 
 func TestAClosedLoopInheritsNoVerdict(t *testing.T) {
-	withShards(t, func(t *testing.T, s, _ *shard) {
-		s.offer(3, 2*time.Second)
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
+		s.offer(3, patient)
 		s.sleep(300 * time.Millisecond)
 		first := s.refused
 		if s.loopOver(1667, 4*time.Second, func(*rand.Rand) *shard { return s }); first == 0 || s.refused > first {
@@ -175,7 +174,7 @@ func (s *shard) failOver() {
 
 // The backlog takes 16 s to drain, and most of it is in the application.
 func TestAFailoversBacklogDrainsWithNoRefusal(t *testing.T) {
-	forSessions(t, func(t *testing.T, s *shard, sessions int) {
+	forSessions(t, DefaultMaxDelay, func(t *testing.T, s *shard, sessions int) {
 		p := newPool(s, sessions, 32*time.Second)
 		s.after(9*time.Second, s.failOver)
 		p.offer(0.85, 0, 33*time.Second)
@@ -208,11 +207,49 @@ func TestAShardThatStaysSlowIsShed(t *testing.T) {
 // Clients that come straight back would be refused a thousand times a second each.
 func TestRefusalsAreRationed(t *testing.T) {
 	withShards(t, func(t *testing.T, s, _ *shard) {
-		s.gate.daze()
 		s.after(2*time.Second, func() { s.took, s.refused = nil, 0 })
 		s.loopOver(1667, 4*time.Second, func(*rand.Rand) *shard { return s })
-		if s.refused == 0 || s.refused > ration*len(s.took) || s.quantile(0.95) > 250*time.Millisecond {
+		if s.refused == 0 || s.refused > easyRation*len(s.took) || s.quantile(0.95) > 250*time.Millisecond {
 			t.Errorf("%d were refused and %d served, with a p95 of %v", s.refused, len(s.took), s.quantile(0.95))
+		}
+	})
+}
+
+// The sessions are new, as after a gateway's restart, and none ever has time to pause.
+func TestABacklogThatNewSessionsBringIsShed(t *testing.T) {
+	for _, load := range []float64{1.2, 1.6, 3} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			forSessions(t, DefaultMaxDelay, func(t *testing.T, s *shard, sessions int) {
+				s.gate.strain = func() strain.Level { return strain.Saturated }
+				p := newPool(s, sessions, 15*time.Second)
+				s.gate.Excuse()
+				p.offer(load, 3*time.Second, 20*time.Second)
+				p.wantShed(t)
+			})
+		})
+	}
+}
+
+// The shard is away for 20 s, and its return gives an excuse.
+func TestAnOverloadIsShedAgainAfterALongOutage(t *testing.T) {
+	forSessions(t, DefaultMaxDelay, func(t *testing.T, s *shard, sessions int) {
+		s.gate.strain = func() strain.Level { return strain.Saturated }
+		p := newPool(s, sessions, 45*time.Second)
+		s.after(9*time.Second, func() { s.spawn(func() { s.stall(s.workers.size, 20*time.Second) }) })
+		s.after(30*time.Second, s.gate.Excuse)
+		p.offer(0.5, 0, 3*time.Second)
+		p.offer(1.5, 0, 47*time.Second)
+		p.wantShed(t)
+	})
+}
+
+func TestRefusalsSlowDownIfTheyTakeProcessorsAndClearNothing(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.gate.strain = func() strain.Level { return strain.Saturated }
+		s.after(15*time.Second, func() { s.took, s.refused = nil, 0 })
+		s.loopOver(1667, 20*time.Second, func(*rand.Rand) *shard { return s })
+		if served := len(s.took); s.refused == 0 || s.refused > lastingRation*served*21/20 || served < 19_000 {
+			t.Errorf("%d were refused and %d served, of 20,000 that could be", s.refused, served)
 		}
 	})
 }

@@ -1,16 +1,12 @@
 package admit
 
-import (
-	"time"
-
-	"github.com/sluicedb/sluice/internal/strain"
-)
+import "github.com/sluicedb/sluice/internal/strain"
 
 const (
 	// Up to a crowd may wait for any time.
 	crowd = 400
 	// longWait, in multiples of the Gate's delay, is when one that has been passed over is served first.
-	// After longestWait, one of more than a crowd is refused in any loop.
+	// After longestWait, one of more than a crowd is refused, whatever explains it.
 	longWait, longestWait = 10, 100
 	// A surge is refused up to steepest times sooner if its queue is long.
 	steepest = 3
@@ -18,13 +14,6 @@ const (
 	warmUp = 200
 	// spell is for how many intervals refusals go on. Another follows if they are still needed.
 	spell = 80
-	// longestArrears is for how many intervals refusals may fail to clear a loop's backlog before it counts as closed.
-	longestArrears = 400
-	// An interval's refusals are limited to so many for each transaction served, and at least to
-	// leastRation. Otherwise clients that come straight back would take the processors from the admitted.
-	ration, leastRation = 12, 50
-	// strainedRation holds while the gateway is short of processors. A refusal costs it over half of what serving would.
-	strainedRation = 6
 )
 
 // patience is for how many intervals a crowd may fail to shrink before anyone is refused.
@@ -44,19 +33,13 @@ const (
 
 // demand is what a Gate has met in an interval.
 type demand struct {
-	// standing counts all that wait, and waiting those at congested shards, which have that capacity. Other waits are for locks or a failover.
-	standing, waiting int
-	capacity          float64
+	// waiting counts those that wait at congested shards, which have that capacity. Other waits are for locks or a failover.
+	waiting  int
+	capacity float64
 	// held counts the sessions that wait or have been admitted, and ended the transactions whose first attempts ended.
 	held, ended int
-	// served counts the attempts that ended after a wait or were their sessions' first, and returned the sessions that came straight back from such a one.
-	served, returned int
-	// queued counts all that began to wait, and paced those among them whose sessions have had time to spare.
-	queued, paced int
-	// roaming counts those among them whose last transactions began on other shards.
-	roaming int
-	// refused counts the sessions that this spell had not refused before.
-	refused int
+	// refusals counts all, and refused the sessions that this spell had not refused before.
+	refusals, refused int
 }
 
 // shedding tells lasting overload from a backlog that will drain. It has no clock and no lock.
@@ -64,20 +47,15 @@ type shedding struct {
 	// delay is the Gate's, in intervals.
 	delay   float64
 	phase   phase
-	loop    loop
 	arrears arrears
-	balance balance
+	ration  ration
 	// worn is the share of its patience that the present crowd has used.
 	worn float64
 	// depth is the recent mean of how many wait, and crowded says that more than a crowd do now.
 	depth   float64
 	crowded bool
-	// calm says that few wait, for any reason.
-	calm bool
 	// spells numbers them from 1. age counts the intervals of this one, and refused the sessions that it has refused.
 	spells, age, refused int
-	// restless counts the intervals for which the sessions have been in arrears, although they were refused.
-	restless int
 	// excused and recovering count down the intervals since an excuse and since refusals.
 	excused, recovering int
 }
@@ -87,31 +65,30 @@ func (s *shedding) excuse() { s.excused = warmUp }
 // advance ends an interval that has lasted span times as long as it should.
 func (s *shedding) advance(d demand, span float64) {
 	s.excused = max(s.excused-1, 0)
-	s.recovering = max(s.recovering-1, 0)
+	if s.arrears.owed <= crowd { // a stall does not end the overload that it interrupts
+		s.recovering = max(s.recovering-1, 0)
+	}
 	follow(&s.depth, float64(d.waiting), 4)
 	s.crowded = d.waiting > crowd
 	s.arrears.observe(d, span)
-	s.calm = d.standing <= crowd/4 && s.phase == orderly
-	s.loop.observe(d, !s.calm)
+	s.ration.observe(d.refusals, s.arrears.recent, span)
 	if s.phase == refusing {
 		s.continueSpell(d)
 		return
 	}
 	s.phase = orderly
-	if s.mayRefuse() && d.waiting > crowd/4 && s.backlog(d) >= 0.5 {
+	if s.crowded && s.backlog(d) >= 0.5 {
 		s.phase = surging
 	}
 	switch {
 	case !s.crowded || s.backlog(d) < 1:
 		s.worn = 0
-	case s.worn >= 1 && s.mayRefuse():
+	case s.worn >= 1:
 		s.beginSpell()
 	case float64(d.waiting) >= 0.99*s.depth:
 		s.worn += s.wear(d)
 	}
 }
-
-func (s *shedding) mayRefuse() bool { return s.loop.open() || s.balance.lopsided() }
 
 // wear returns the share of its patience that a crowd uses in an interval.
 func (s *shedding) wear(d demand) float64 {
@@ -136,17 +113,9 @@ func (s *shedding) continueSpell(d demand) {
 	s.age++
 	s.refused += d.refused
 	s.recovering = warmUp
-	if s.loop.inArrears() {
-		s.restless++
-	} else {
-		s.restless = max(s.restless-1, 0)
-	}
-	if s.restless >= longestArrears {
-		s.loop.close()
-	}
 	switch {
-	case !s.mayRefuse(), s.age >= spell && s.refused <= crowd:
-		s.phase, s.worn, s.restless = orderly, 0, 0
+	case s.age >= spell && s.refused <= crowd:
+		s.phase, s.worn = orderly, 0
 	case s.age >= spell:
 		s.beginSpell()
 	}
@@ -154,34 +123,14 @@ func (s *shedding) continueSpell(d demand) {
 
 // allowance returns how many may be refused in the next interval.
 func (s *shedding) allowance(own strain.Level) int {
-	each := float64(ration)
-	if own != strain.Easy {
-		each = strainedRation
-	}
-	allowed := max(each*s.arrears.recent, leastRation)
+	allowed := s.ration.allows(s.arrears.recent, own)
 	if s.phase == refusing && s.age == 0 { // the queue that has built up goes at once
 		allowed += s.depth
 	}
 	return int(allowed)
 }
 
-// mood is what an attempt needs to know of a shedding as it enters.
-type mood struct {
-	calm         bool
-	era          int
-	straightBack time.Duration
-	// spell is the number of the spell of refusals, or zero.
-	spell int
-}
-
-func (s *shedding) mood() mood {
-	if s.phase == refusing {
-		return mood{era: s.loop.era, straightBack: briefRest, spell: s.spells}
-	}
-	return mood{calm: s.calm, era: s.loop.era, straightBack: straightBack}
-}
-
 // atRest reports whether advance has nothing left to count down.
 func (s *shedding) atRest() bool {
-	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && s.loop.left == 0 && s.balance.score == 0
+	return s.phase == orderly && s.excused == 0 && s.recovering == 0 && s.ration.spent == 0
 }

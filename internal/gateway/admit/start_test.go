@@ -8,8 +8,8 @@ import (
 
 // coldStart has one of 12 gateways, with 1,667 sessions, before 64 shards. Those serve it 5,300 transactions
 // a second, and a third of that in their first two seconds. The windows have room for most of the sessions.
-func coldStart(t *testing.T, load func(w *world, pick func(*rand.Rand) *shard)) (refused int) {
-	simulate(t, 64, func(_ *testing.T, w *world) {
+func coldStart(t *testing.T, delay time.Duration, load func(w *world, pick func(*rand.Rand) *shard)) (refused int) {
+	simulateWith(t, 64, delay, func(_ *testing.T, w *world) {
 		w.gate.ShareWith(func() int { return 12 })
 		var all []*shard
 		for n := range 64 {
@@ -28,7 +28,7 @@ func coldStart(t *testing.T, load func(w *world, pick func(*rand.Rand) *shard)) 
 
 func TestAnOpenLoopThatStartsOnManyColdShardsIsShed(t *testing.T) {
 	var latest time.Duration
-	refused := coldStart(t, func(w *world, pick func(*rand.Rand) *shard) {
+	refused := coldStart(t, DefaultMaxDelay, func(w *world, pick func(*rand.Rand) *shard) {
 		random, work, sessions, began := rand.New(rand.NewPCG(1, 1)), w.semaphore(0), w.group(), time.Now()
 		var due []time.Time
 		for range 1667 {
@@ -58,7 +58,7 @@ func TestAnOpenLoopThatStartsOnManyColdShardsIsShed(t *testing.T) {
 }
 
 func TestAClosedLoopThatStartsSlowlyOnManyColdShardsWaits(t *testing.T) {
-	refused := coldStart(t, func(w *world, pick func(*rand.Rand) *shard) {
+	refused := coldStart(t, patient, func(w *world, pick func(*rand.Rand) *shard) {
 		clients := w.group()
 		for range 1667 {
 			clients.Go(func() {

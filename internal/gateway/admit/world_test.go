@@ -44,15 +44,22 @@ func (e events) Less(i, j int) bool {
 	return order < 0 || order == 0 && e[i].serial < e[j].serial
 }
 
+// patient is the delay that the manual gives to closed loops.
+const patient = 10 * time.Second
+
 // simulate runs main, and goes on until the Gate has come to rest.
 func simulate(t *testing.T, shards int, main func(*testing.T, *world)) {
+	simulateWith(t, shards, DefaultMaxDelay, main)
+}
+
+func simulateWith(t *testing.T, shards int, delay time.Duration, main func(*testing.T, *world)) {
 	budget, err := boundary.NewBudget(boundary.Config{Dir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer budget.Close()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{gate: NewGate(budget, shards, 0), waiters: map[<-chan error]*task{}}
+		w := &world{gate: NewGate(budget, shards, delay), waiters: map[<-chan error]*task{}}
 		w.gate.after, w.gate.tell = w.after, w.tell
 		end := time.Now().Add(time.Hour)
 		w.spawn(func() {

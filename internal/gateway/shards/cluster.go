@@ -66,8 +66,8 @@ type Cluster struct {
 	// peers is by shard. It only grows, under mu.
 	peers atomic.Pointer[[]*peer]
 	// unserved counts pulses, so that time for which the gateway was paused does not count.
-	unserved             atomic.Int64
-	spanning, straggling atomic.Bool
+	unserved   atomic.Int64
+	straggling atomic.Bool
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -118,9 +118,6 @@ func (c *Cluster) Run(ctx context.Context) {
 	c.closeLinks(func(int, *Link) bool { return true })
 }
 
-// SpanMachines reports whether the primaries are on more than one.
-func (c *Cluster) SpanMachines() bool { return c.spanning.Load() }
-
 // Machine numbers the machine of a shard's primary, or of its last one.
 func (c *Cluster) Machine(shard int) int { return int(c.peer(shard).machine.Load()) }
 
@@ -134,7 +131,6 @@ func (c *Cluster) locatePrimaries(machines []placement.Site) []placement.Site {
 			shardsAt[site] = append(shardsAt[site], shard)
 		}
 	}
-	c.spanning.Store(len(shardsAt) > 1)
 	for site, shards := range shardsAt {
 		number := slices.Index(machines, site)
 		if number < 0 {

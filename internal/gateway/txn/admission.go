@@ -117,7 +117,7 @@ func (t *Txn) awaitVerdict(verdict <-chan error, shard int) error {
 // It returns the delay for which the shard is to blame, or zero if it cannot tell.
 func (m *Manager) report(shard int, c *attempt.Call, done *shardwire.Done) (delay time.Duration) {
 	s := admit.Sample{Read: c.OnlyReads(), Queued: done.Queued, Strain: max(done.Strain, strain.Now())}
-	s.Straggles, s.Ailing = m.config.Shards.Straggles(shard), done.Strain == strain.Saturated && m.config.Shards.SpanMachines()
+	s.Straggles = m.config.Shards.Straggles(shard)
 	if waitedForRow := done.Row != 0; !waitedForRow && !c.Large() {
 		// A wait for a disk or a standby is no sign that processors are short, and holding reads back would not end it.
 		s.Wire = time.Since(epoch) - c.SentAt - done.Stay.Total()

@@ -22,7 +22,7 @@ func TestSessionsThatShareABadShardAreFreedForTheOthers(t *testing.T) {
 }
 
 func TestAClosedLoopWaitsForAHotShard(t *testing.T) {
-	withShards(t, func(t *testing.T, hot, other *shard) {
+	withDelay(t, patient, func(t *testing.T, hot, other *shard) {
 		hot.processors = true
 		hot.loopOver(1000, 8*time.Second, func(random *rand.Rand) *shard { return []*shard{hot, hot, other}[random.IntN(3)] })
 		if hot.refused > 0 {
@@ -32,7 +32,7 @@ func TestAClosedLoopWaitsForAHotShard(t *testing.T) {
 }
 
 func TestAClosedLoopWaitsForABadShardThatIsAllItUses(t *testing.T) {
-	withShards(t, func(t *testing.T, bad, sound *shard) {
+	withDelay(t, patient, func(t *testing.T, bad, sound *shard) {
 		bad.processors, bad.service = true, 10*bad.service
 		beside := bad.group()
 		beside.Go(func() { sound.offer(0.5, 12*time.Second) })
