@@ -124,6 +124,9 @@ func (s Sequences) Has(uses Sequences) bool { return s&uses != 0 }
 // DrawMadeWay is the reason of a Conflict whose statement has given up its backend, rather than wait longer for a value from shard 0.
 const DrawMadeWay = "shard 0 is slow to give sequence values, and others need this backend"
 
+// HomeLags is the reason of a Conflict whose branch has not prepared, because too many wait for its home already.
+const HomeLags = "too many transactions are waiting for one shard to decide their commits"
+
 // Draws reports whether a may call nextval or setval.
 func (a *Access) Draws() bool { return a.Sequences.Has(Draws) }
 

@@ -57,6 +57,7 @@ type Core struct {
 	heat       heat.Gauge
 	backlog    heat.Backlog
 	shares     shares
+	prepared   preparedShares
 	committing map[*commit.Entry]*Branch
 	// keepers has the branches with sessions' advisory locks.
 	keepers  map[txid.Key]*Branch
@@ -92,7 +93,7 @@ func New(config Config, ledger *commit.Ledger) *Core {
 		Ledger: ledger, config: config, coverage: confirm.NewCoverage(config.AskRound),
 		schema: config.Schema, remembered: config.Schema, shares: newShares(config.Backends), split: splitting{Layout: config.Layout},
 		turns: map[shardwire.Row]turn{}, committing: map[*commit.Entry]*Branch{}, keepers: map[txid.Key]*Branch{},
-		excluding: map[*Branch]struct{}{},
+		excluding: map[*Branch]struct{}{}, prepared: preparedShares{byHome: map[uint32]int{}},
 	}
 }
 

@@ -28,6 +28,7 @@ type asking struct {
 func (c *Core) recover(b *Branch, gid *commit.GID, xid uint64) {
 	c.count(b)
 	b.gid, b.hungUp = gid, true
+	c.prepared.take(b, gid.Home)
 	c.exclude(b, true)
 	b.txn.work.ChangesSchema = gid.ChangesSchema
 	if gid.ChangesSchema {

@@ -143,6 +143,9 @@ func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 		if reason == shardwire.DrawMadeWay {
 			return MadeWay(SequenceShard)
 		}
+		if reason == shardwire.HomeLags {
+			return &RestartError{Err: restart.Err, Cause: Straggler, Shard: int(c.request.Home), Label: LabelUnavailable}
+		}
 		restart = conflict(reason)
 		if strings.HasPrefix(reason, "deadlock") {
 			restart.Label = LabelDeadlock
