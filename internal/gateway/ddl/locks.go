@@ -13,13 +13,27 @@ import (
 
 // In PostgreSQL a transaction that has a table may go on using it while DDL waits. Here it may have the table
 // on one shard and come to another later. So DDL waits on one shard at a time, and holds the table on no other meanwhile.
+// Steady traffic always has the table somewhere, so then it insists: it waits on all at once, and wins any deadlock. See journal/ddl-locks.md.
 
 const (
 	// lockPatience is how long DDL keeps a table on some shards while it waits for it on others.
 	lockPatience = 50 * time.Millisecond
-	// politeRounds is how often DDL lets go. Steady traffic always has the table somewhere, so in the end it must insist.
-	politeRounds = 3
+	// DDL lets go for at most politeRounds waits, and only if at most politeShards are busy.
+	politeRounds, politeShards = 3, 8
 )
+
+// politeness follows a statement's waits on single shards.
+type politeness struct{ rounds, next int }
+
+// allows reports whether to let go of all shards, and wait on the first of those that are busy.
+// If that is not past the last one, new holders have come in meanwhile, and would again.
+func (p *politeness) allows(busy []int) bool {
+	if len(busy) == 0 || len(busy) > politeShards || p.rounds == politeRounds || busy[0] < p.next {
+		return false
+	}
+	p.rounds, p.next = p.rounds+1, busy[0]+1
+	return true
+}
 
 var (
 	savepoint = sql("SAVEPOINT sluice_ddl")
@@ -49,6 +63,9 @@ const (
 // runFirst runs a statement's part on shard 0, and returns once the tables that it locked there are locked on all shards.
 // It may take two runs. Study gets the replies of each, and returns the transaction's strong locks.
 func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply) (string, error)) (savepoints, error) {
+	if c.hurried.IsZero() { // a move gives way, and comes again
+		c.Txn.Precede()
+	}
 	var opening []shardwire.Statement
 	saves, hadLocks := c.mayLockElsewhere(), c.locked || !c.Alone
 	if hadLocks {
@@ -81,13 +98,13 @@ func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply
 	if locks == nil {
 		return onFirstOnly, nil
 	}
-	busy := 0
+	busy := first
 	if sources == nil {
 		busy, err = c.tryLocks(c.others(), asJSON(locks), savepoint)
 	} else {
 		err = c.do(c.others(), savepoint)
 	}
-	if err != nil || busy < 0 {
+	if err != nil || busy == nil {
 		return onAll, err
 	}
 	if err := c.awaitLocks(busy, asJSON(locks)); err != nil {
@@ -124,31 +141,37 @@ func (c *change) newLocks(before, after string) ([]tableLock, error) {
 	return added, nil
 }
 
-// tryLocks returns a shard that did not give the locks in time, or -1. Other statements may go before.
-func (c *change) tryLocks(shards []int, locks string, before ...shardwire.Statement) (busy int, err error) {
+// tryLocks returns the shards that did not give the locks in time. Other statements may go before.
+func (c *change) tryLocks(shards []int, locks string, before ...shardwire.Statement) (busy []int, err error) {
 	replies, err := c.send(shards, append(before, privileged("take_locks", locks, lockPatience.String()))...)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	if i := slices.IndexFunc(replies[len(before)], func(r reply) bool { return r.value() != "t" }); i >= 0 {
-		return shards[i], nil
+	for i, r := range replies[len(before)] {
+		if r.value() != "t" {
+			busy = append(busy, shards[i])
+		}
 	}
-	return -1, nil
+	return busy, nil
 }
 
 // awaitLocks undoes all since the savepoint, and gets the locks on all shards.
-func (c *change) awaitLocks(busy int, locks string) (err error) {
+func (c *change) awaitLocks(busy []int, locks string) (err error) {
 	wait := privileged("take_locks", locks, "")
-	for round := 0; round < politeRounds && busy >= 0; round++ {
+	var polite politeness
+	for polite.allows(busy) {
 		if err := c.do(c.all(), rollBack); err != nil {
 			return err
 		}
-		if err := c.do([]int{busy}, wait); err != nil {
+		if err := c.do(busy[:1], wait); err != nil {
 			return err
 		}
 		if busy, err = c.tryLocks(c.all(), locks); err != nil {
 			return err
 		}
+	}
+	if polite.rounds == 0 {
+		return c.do(c.all(), rollBack, wait, release)
 	}
 	return c.do(c.all(), wait, release)
 }
@@ -166,7 +189,7 @@ func (c *change) lockAhead(tables []*catalog.Relation) error {
 	switch {
 	case err != nil:
 		return err
-	case busy < 0:
+	case busy == nil:
 		return c.do(c.all(), release)
 	}
 	return c.awaitLocks(busy, asJSON(locks))

@@ -32,6 +32,9 @@ func (c *change) takeLocks(s *pg.LockStmt) error {
 	if c.Alone {
 		return sqlerr.New("25P01", "LOCK TABLE can only be used in transaction blocks")
 	}
+	if s.Mode >= shareMode {
+		c.Txn.Precede()
+	}
 	switch timeout := c.Options.LockTimeout; {
 	case s.Mode != accessExclusive && c.onlyPlain(s.Relations): // otherwise every shard must learn of the commit
 		return c.runOn(first)
@@ -66,8 +69,7 @@ func (c *change) lockPolitely() error {
 		return err
 	}
 	brief, usual := sql(fmt.Sprintf(setTimeout, lockPatience.Milliseconds())), sql(fmt.Sprintf(setTimeout, c.Options.LockTimeout.Milliseconds()))
-	busy := 0
-	for range 1 + politeRounds {
+	for busy, polite := 0, (politeness{next: 1}); ; {
 		if err := c.runOn([]int{busy}); err != nil {
 			return err
 		}
@@ -82,9 +84,10 @@ func (c *change) lockPolitely() error {
 		if err := c.Txn.RollbackTo(name); err != nil {
 			return err
 		}
-		busy = refusal.Shard
+		if busy = refusal.Shard; !polite.allows([]int{busy}) {
+			return cmp.Or(c.runOn(c.all()), c.Txn.Release(name))
+		}
 	}
-	return cmp.Or(c.runOn(c.all()), c.Txn.Release(name))
 }
 
 // Lock is a lock that DDL has taken on a table, and that keeps writers out.

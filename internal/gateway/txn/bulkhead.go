@@ -34,7 +34,9 @@ func (t *Txn) makeWay(named ...int) error {
 			continue
 		}
 		t.place.WaitsFor(shard)
-		if t.returnPass != nil || !t.core.CrowdsOutside(shard) {
+		// Those who queue behind a table's lock are what makes backends short.
+		insists := t.core.Precedes() && cluster.Conduct(shard).State() == straggler.Slow
+		if insists || t.returnPass != nil || !t.core.CrowdsOutside(shard) {
 			continue
 		}
 		if t.returnPass = cluster.TakePass(shard); t.returnPass == nil {

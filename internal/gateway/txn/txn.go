@@ -219,6 +219,13 @@ func (t *Txn) BeginWrite() {
 	t.core.BeginWrite()
 }
 
+// Precede keeps the transaction from losing a deadlock to, or making way for, any that has not called it.
+func (t *Txn) Precede() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.core.Precede()
+}
+
 // Resend makes the commit count for the id before the transaction's own too, whose transaction must have been aborted.
 func (t *Txn) Resend() { t.options.Flags |= shardwire.Resent }
 

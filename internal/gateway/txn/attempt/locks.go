@@ -55,6 +55,3 @@ func (a *Attempt) SendProbe(p shardwire.Probe) {
 		s.port.Send(p)
 	}
 }
-
-// Age returns the transaction's age, as its Requests give it.
-func (a *Attempt) Age() uint64 { return a.history.age }

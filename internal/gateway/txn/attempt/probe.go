@@ -14,6 +14,21 @@ type search struct {
 	round  uint64
 }
 
+// Precede makes the transaction count as older than all that have not called it. It is for one that
+// others queue behind, as they do for a table's lock, and would have to again after its restart.
+func (a *Attempt) Precede() { a.history.precedes = true }
+
+// Precedes reports whether Precede has been called.
+func (a *Attempt) Precedes() bool { return a.history.precedes }
+
+// Age returns the transaction's age, as its Requests give it. The youngest in a deadlock is its victim.
+func (a *Attempt) Age() uint64 {
+	if a.history.precedes {
+		return a.history.age / 2 // ticks tell the time, so no live one is half of another
+	}
+	return a.history.age
+}
+
 // Probed takes a deadlock probe that one of the attempt's branches blocks.
 func (a *Attempt) Probed(s *Stream, p shardwire.Probe) {
 	if !s.ended {
@@ -26,7 +41,7 @@ func (a *Attempt) passProbe(p shardwire.Probe) {
 		a.endWaits(Deadlock())
 		return
 	}
-	p = p.Through(a.id, a.history.age)
+	p = p.Through(a.id, a.Age())
 	this := search{p.Origin.Key, p.Round}
 	if _, passed := a.searches[this]; passed {
 		return

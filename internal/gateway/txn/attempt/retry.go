@@ -23,7 +23,8 @@ const (
 
 // history is what a transaction's attempts pass on to each other, and to the rerun that follows a 40001.
 type history struct {
-	age uint64
+	age      uint64
+	precedes bool
 	// tries counts the attempts before this one, and until is set by the first failure that could be retried.
 	tries int
 	until time.Duration
