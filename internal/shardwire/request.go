@@ -257,6 +257,8 @@ const (
 	Dated
 	// Patient says that the client has paused a few batches ago, and so is not held back by a longer epoch.
 	Patient
+	// Orders says that the Guessed Turns name no rows, and only put statements in an order. A wait for one closes no deadlock, and gives no error.
+	Orders
 )
 
 // Has reports whether any of the given flags is set.

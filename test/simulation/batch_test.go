@@ -73,8 +73,19 @@ func (s *session) send(r *run, ops []*op) error {
 			return err
 		}
 	}
+	if err := s.order(&r.Batch); err != nil {
+		return err
+	}
 	var refused error
 	return cmp.Or(s.start(func() { refused = s.core.Send(&r.Run) }), refused)
+}
+
+// order has every other transaction's statements on several keys queue for them.
+func (s *session) order(b *attempt.Batch) error {
+	if _, unordered := b.Unordered(); !unordered || s.core.Busy() || !s.core.PlanOrder(b, s.core.ID().Seq%2 == 0) {
+		return nil
+	}
+	return cmp.Or(s.operate(s.core.Queue), s.core.Result())
 }
 
 // giveUp follows a run's error, if it has one.

@@ -104,16 +104,16 @@ func (c *change) runFirst(statements []shardwire.Statement, study func([][]reply
 	} else {
 		err = c.do(c.others(), savepoint)
 	}
-	if err != nil || busy == nil {
+	if err != nil {
 		return onAll, err
 	}
-	if err := c.awaitLocks(busy, asJSON(locks)); err != nil {
-		return onNone, err
+	if undone, err := c.awaitLocks(busy, asJSON(locks)); err != nil || !undone {
+		return onAll, err
 	}
 	if replies, err = c.send(first, statements...); err == nil {
 		_, err = study(replies)
 	}
-	return onNone, err
+	return onAll, err
 }
 
 // newLocks notes the locks that a statement added. It returns, for sluice.take_locks, those on tables that have rows on other shards.
@@ -155,25 +155,21 @@ func (c *change) tryLocks(shards []int, locks string, before ...shardwire.Statem
 	return busy, nil
 }
 
-// awaitLocks undoes all since the savepoint, and gets the locks on all shards.
-func (c *change) awaitLocks(busy []int, locks string) (err error) {
+// awaitLocks gets the locks on all shards, and reports whether it has undone all since the savepoint for that.
+func (c *change) awaitLocks(busy []int, locks string) (undone bool, err error) {
 	wait := privileged("take_locks", locks, "")
-	var polite politeness
-	for polite.allows(busy) {
+	for polite := new(politeness); polite.allows(busy); undone = true {
 		if err := c.do(c.all(), rollBack); err != nil {
-			return err
+			return true, err
 		}
 		if err := c.do(busy[:1], wait); err != nil {
-			return err
+			return true, err
 		}
 		if busy, err = c.tryLocks(c.all(), locks); err != nil {
-			return err
+			return true, err
 		}
 	}
-	if polite.rounds == 0 {
-		return c.do(c.all(), rollBack, wait, release)
-	}
-	return c.do(c.all(), wait, release)
+	return undone, c.do(busy, wait)
 }
 
 // lockAhead keeps all others from those of some tables that are still there. A statement that follows then has to run only once.
@@ -186,13 +182,13 @@ func (c *change) lockAhead(tables []*catalog.Relation) error {
 		}
 	}
 	busy, err := c.tryLocks(c.all(), asJSON(locks), savepoint)
-	switch {
-	case err != nil:
-		return err
-	case busy == nil:
-		return c.do(c.all(), release)
+	if err == nil {
+		_, err = c.awaitLocks(busy, asJSON(locks))
 	}
-	return c.awaitLocks(busy, asJSON(locks))
+	if err != nil {
+		return err
+	}
+	return c.do(c.all(), release)
 }
 
 // hasRights reports whether the transaction may keep the schema locked.

@@ -94,6 +94,7 @@ func (t *Txn) Rollback() error {
 // its locks go at once unless a savepoint may bring it back.
 func (t *Txn) fail(cause error) error {
 	t.endTenure()
+	t.noteDisorder(cause)
 	if !IsRestart(cause) {
 		t.place.Leave() // a retry keeps its place
 	}

@@ -44,6 +44,9 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	if err == nil && !t.Started() && r.core.Runs() {
 		err = t.open(r)
 	}
+	if err == nil {
+		err = t.order(&r.core.Batch)
+	}
 	if errors.Is(err, admit.ErrCongested) {
 		t.reuse.takeBack(r)
 	}

@@ -71,6 +71,8 @@ type Txn struct {
 	place          admit.Place
 	// These are the records of transactions that open as this one did, or nil.
 	habit, unseeing *habit
+	// lockers is that of the last statement, if it locks several keys' rows.
+	lockers *crowding
 	// active has the Runs with results still on shards or unsent.
 	active []*Run
 	reuse  reuse
@@ -105,7 +107,7 @@ type Txn struct {
 func (t *Txn) Begin(o Options) {
 	_ = t.Rollback() // the caller has ended the last one, and dealt with this error
 	t.begun, t.options = o, o
-	t.habit, t.reuse = nil, reuse{}
+	t.habit, t.lockers, t.reuse = nil, nil, reuse{}
 	t.troubled.Store(false)
 	t.mu.Lock()
 	defer t.unlockOwn()

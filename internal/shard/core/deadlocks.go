@@ -120,7 +120,8 @@ func (c *Core) search(b *Branch) {
 
 // forward passes a probe to the gateways of the branches that b waits for.
 func (c *Core) forward(b *Branch, p shardwire.Probe) {
-	if b.search.last == p {
+	// A wait for order alone ends by itself, and may be for a stranger.
+	if b.search.last == p || b.Request != nil && b.Request.Flags.Has(shardwire.Orders) {
 		return
 	}
 	b.search.last = p

@@ -106,7 +106,8 @@ func (c *Core) takeTurns(b *Branch) bool {
 		case holder == b:
 		case slices.Contains(holder.search.blockers, b):
 			c.leaveWait(b) // PostgreSQL has the holder wait for b, which may get the row there at once
-		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.lastMove(row)) >= guessLease:
+		case ahead && r.Flags.Has(shardwire.Guessed) && c.now-max(b.since, c.lastMove(row)) >= guessLease,
+			r.Flags.Has(shardwire.Orders) && r.LockTimeout > 0 && c.now-b.since >= r.LockTimeout:
 			c.leaveWait(b)
 		default:
 			return c.queue(b, row, holder)

@@ -93,6 +93,11 @@ func (c *Call) Large() bool { return c.request.Flags.Has(shardwire.Bulk | shardw
 func (c *Call) Port() Port { return c.stream.port }
 
 // dropped reports whether a call that an operation has left running is of no more use. An errand that changes anything spreads locks.
-func (c *Call) dropped() bool { return c.Run == nil && c.changes || c.Run != nil && c.Run.dropped }
+func (c *Call) dropped() bool {
+	if c.Run == nil {
+		return c.changes || c.request.Flags.Has(shardwire.Orders)
+	}
+	return c.Run.dropped
+}
 
 func (c *Call) copiesIn() bool { return c.Run.Statements[c.Last].copiesIn() }

@@ -41,9 +41,9 @@ type history struct {
 	crashed bool
 	// defaults counts the attempts that have failed for their debts, in the runs before this one too.
 	defaults int
-	// restarted says that the client was told to run the transaction again, and opening stands for its first statement.
+	// restarted says that the client was told to run the transaction again.
 	restarted bool
-	opening   uint64
+	opening   opening
 
 	// toTake has the turns that Queue has yet to take, and queued says that this attempt has taken some.
 	toTake []turn
@@ -54,6 +54,8 @@ type history struct {
 	toReserve []sighting
 	guessed   bool
 	queued    bool
+	// ordering says that the turns are those of PlanOrder, and waited that one of them was busy.
+	ordering, waited bool
 }
 
 // turn is a row's place in the one order in which attempts queue for several.
@@ -94,6 +96,10 @@ func (h *history) ask(s *Statement) {
 // noteContention learns from an answer which row is fought over.
 func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 	h, row := &a.history, turn{c.shard, done.Row}
+	if c.request.Flags.Has(shardwire.Orders) {
+		h.waited = true
+		return
+	}
 	a.collided = true
 	if done.Failure == shardwire.None || done.Failure == shardwire.Behind {
 		if c.stream.branch && !a.commit.begun() && !a.commit.homeIsFixed {
@@ -108,12 +114,15 @@ func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 
 var openingSeed = maphash.MakeSeed()
 
-func openingOf(s *Statement) uint64 {
-	sum := maphash.String(openingSeed, s.SQL) + uint64(s.Access.Row)
+// opening stands for a transaction's first statement. A rerun has the same text, but may have drawn new keys.
+type opening struct{ text, keys uint64 }
+
+func openingOf(s *Statement) opening {
+	o := opening{maphash.String(openingSeed, s.SQL), uint64(s.Access.Row)}
 	for _, key := range s.Access.Keys.Hashes {
-		sum += key
+		o.keys += key
 	}
-	return sum
+	return o
 }
 
 // PlanTurns comes before an attempt's first Send, and returns the shards on which it should first Queue, if any.
@@ -122,13 +131,16 @@ func openingOf(s *Statement) uint64 {
 func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	h := &a.history
 	if h.tries == 0 && !b.Commit {
-		if opening := openingOf(&b.Statements[0]); opening != h.opening {
-			h.opening = opening
-			h.fought, h.altered, h.crashes, h.defaults = nil, false, 0, 0
+		opening := openingOf(&b.Statements[0])
+		if opening.text != h.opening.text {
+			h.fought = nil
+		}
+		if opening != h.opening {
+			h.opening, h.altered, h.crashes, h.defaults = opening, false, 0, 0
 		}
 	}
 	h.guessed, h.toReserve = h.tries == 0 && !b.Commit, nil
-	h.skimmed, h.returning = nil, false
+	h.skimmed, h.returning, h.ordering = nil, false, false
 	switch {
 	case h.queued:
 		return nil
@@ -219,11 +231,14 @@ func (a *Attempt) takeNextTurns() error {
 	}
 	a.goTo(queueing)
 	var r shardwire.Request
-	if !h.queued {
+	if !h.queued && !a.started {
 		r.Flags = a.startingFlag()
 	}
 	if h.guessed {
 		r.Flags |= shardwire.Guessed
+	}
+	if h.ordering {
+		r.Flags |= shardwire.Orders
 	}
 	h.queued = true
 	shard := h.toTake[0].shard
