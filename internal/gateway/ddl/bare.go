@@ -63,7 +63,8 @@ func (c *change) runIn(t *txn.Txn, options txn.Options, work func(*change) error
 	}
 	t.Begin(options)
 	for siftedAt := c.siftedAt; ; {
-		own := &change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, runner: c.runner, before: c.before, after: c.before, unchecked: true, siftedAt: siftedAt}
+		own := &change{Statement: Statement{Tree: c.Tree, Txn: t, Options: options}, runner: c.runner, shelf: c.shelf,
+			before: c.before, after: c.before, unchecked: true, siftedAt: siftedAt}
 		err := work(own)
 		siftedAt = own.siftedAt
 		if err == nil {

@@ -41,7 +41,7 @@ func (c *change) runParts(parts []txn.Statement) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	messages, err := readAll(run, len(parts))
+	messages, err := c.readAll(run, len(parts))
 	return messages, tidy(err, false)
 }
 

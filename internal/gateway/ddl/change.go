@@ -51,6 +51,7 @@ type change struct {
 	// scope, if set, is what the statement may change, where its tree does not tell.
 	scope         scope
 	messages, tag []byte
+	shelf         *shelf
 	// lastWords are the notices of the client's statement on the shard where it failed.
 	lastWords []byte
 	// answered says which of the statements that apply runs on shard 0 gives the client's reply.

@@ -15,6 +15,7 @@
 package ddl
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -48,15 +49,17 @@ type Statement struct {
 	Lapsed []string
 	Times  shardwire.Times
 	// Query plans and runs a statement against cat, in Txn, with the statement's parameters and text results.
-	// It runs as role, unless that is empty. It returns the DataRows and the CommandComplete.
-	Query func(cat *catalog.Catalog, role, sql string) (messages []byte, err error)
+	// It runs as role, unless that is empty. It passes on the notices, the DataRows and the CommandComplete.
+	Query func(cat *catalog.Catalog, role, sql string, pass func(messages []byte) error) error
+	// Notify, unless nil, takes the client's notices, also those before an error.
+	Notify func(notices []byte) error
 	// Confine keeps the code of such statements from changing its role, until it is released.
 	Confine func() (release func())
 }
 
 // Result is what a statement gave.
 type Result struct {
-	// Messages are for the client: notices and rows, and last the CommandComplete. After an error they are the notices before it.
+	// Messages are for the client: any rows, and last the CommandComplete.
 	Messages []byte
 	// Catalog is what the transaction plans with from now on. If it is Private, the session keeps it until the
 	// transaction or attempt ends, and goes back to the earlier one on ROLLBACK TO SAVEPOINT.
@@ -100,7 +103,11 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	if err := admit(s.Tree); err != nil {
 		return Result{}, err
 	}
-	c := &change{Statement: s, runner: r, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
+	if s.Notify == nil {
+		s.Notify = func([]byte) error { return nil }
+	}
+	c := &change{Statement: s, runner: r, shelf: &shelf{r.txns.Budget().NewQueue()}, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
+	defer c.shelf.chunks.Truncate(0)
 	err := c.passStrays()
 	if err == nil {
 		err = c.run()
@@ -112,9 +119,11 @@ func (r *Runner) Run(s Statement) (Result, error) {
 		err = c.announceDDL()
 	}
 	if err != nil {
-		return Result{Messages: c.lastWords, Locks: c.took}, err
+		_, untold := c.shelf.tell(c.lastWords, s.Notify)
+		return Result{Locks: c.took}, cmp.Or(untold, err)
 	}
-	return Result{Messages: append(c.messages, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, nil
+	rows, err := c.shelf.tell(c.messages, s.Notify)
+	return Result{Messages: append(rows, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, err
 }
 
 func (c *change) run() error {

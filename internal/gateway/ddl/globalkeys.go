@@ -215,14 +215,14 @@ func (c *change) sendParts(parts []txn.Statement) (messages [][]byte, err error)
 	if err != nil {
 		return nil, err
 	}
-	return readAll(run, len(parts))
+	return c.readAll(run, len(parts))
 }
 
 // readAll returns the messages of a run's parts, and closes it.
-func readAll(run *txn.Run, parts int) (messages [][]byte, err error) {
+func (c *change) readAll(run *txn.Run, parts int) (messages [][]byte, err error) {
 	defer run.Close()
 	for i := range parts {
-		r, err := read(run, i)
+		r, err := c.shelf.read(run, i)
 		if err != nil {
 			return nil, err
 		}

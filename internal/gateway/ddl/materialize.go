@@ -118,7 +118,7 @@ func (c *change) materialize(view *catalog.Relation, concurrently bool) error {
 		return txn.Restart("the materialized view got another owner")
 	}
 	replace := func() error {
-		if _, err := c.Query(c.after, view.Owner, "DELETE FROM "+view.QualifiedName()); err != nil {
+		if _, err := c.query(view.Owner, "DELETE FROM "+view.QualifiedName()); err != nil {
 			return tidy(err, false)
 		}
 		return c.fill(view, view.Owner, query)

@@ -180,7 +180,7 @@ func (c *change) copyOut(query, table, list string, sort sorter) error {
 		return tidy(err, false)
 	}
 	for _, shard := range c.others() {
-		if _, err := read(run, shard); err != nil {
+		if _, err := c.shelf.read(run, shard); err != nil {
 			return tidy(err, false)
 		}
 	}

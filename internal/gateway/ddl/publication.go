@@ -68,7 +68,7 @@ func (c *change) changePublication(k kind) error {
 	// The feed does not come from the WAL, so PostgreSQL's warning of its level is beside the point.
 	var notices []byte
 	for m, rest := pgwire.Cut(c.messages); m != nil; m, rest = pgwire.Cut(rest) {
-		if m.Type() == 'N' && !bytes.Contains(m, []byte("is insufficient to publish")) {
+		if isNotice(m) && !bytes.Contains(m, []byte("is insufficient to publish")) {
 			notices = append(notices, m...)
 		}
 	}

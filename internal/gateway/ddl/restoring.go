@@ -107,7 +107,7 @@ func (c *change) addPartitionedPendingKey() error {
 	if err != nil {
 		return err
 	}
-	messages, err := c.Query(c.after, "", violationsOf(key, equalities.value(), table, c.relation(key.Pktable)))
+	messages, err := c.query("", violationsOf(key, equalities.value(), table, c.relation(key.Pktable)))
 	if rows, _ := pgwire.Rows(messages); err != nil || len(rows) == 0 {
 		return tidy(err, false)
 	}

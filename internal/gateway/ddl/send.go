@@ -156,7 +156,7 @@ func (c *change) sendBeside(onFirst []shardwire.Statement, shards []int, stateme
 	}
 	defer run.Close()
 	for i, part := range parts {
-		r, err := read(run, i)
+		r, err := c.shelf.read(run, i)
 		if err != nil {
 			if part.SQL == c.SQL {
 				c.lastWords = noticesIn(r.messages)
@@ -185,27 +185,30 @@ func (c *change) ask(s shardwire.Statement) (reply, error) {
 	return replies[0][0], nil
 }
 
-func read(run *txn.Run, i int) (r reply, err error) {
+func (s *shelf) read(run *txn.Run, i int) (r reply, err error) {
+	r.messages, err = s.gather(func(add func([]byte) error) error { return each(run, i, add) })
+	if err == nil {
+		r.tag = slices.Clone(run.Tag(i))
+	}
+	return r, err
+}
+
+// each passes on the messages of statement i as they come.
+func each(run *txn.Run, i int, pass func(messages []byte) error) error {
 	for {
 		messages, err := run.Next(i)
-		if err != nil {
-			return r, err
+		if messages == nil || err != nil {
+			return err
 		}
-		if messages == nil {
-			r.tag = append(r.tag, run.Tag(i)...)
-			return r, nil
+		if err := pass(messages); err != nil {
+			return err
 		}
-		r.messages = append(r.messages, messages...)
 	}
 }
 
-func noticesIn(messages []byte) (notices []byte) {
-	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
-		if m.Type() == 'N' {
-			notices = append(notices, m...)
-		}
-	}
-	return notices
+// query is Statement.Query for a result that is small.
+func (c *change) query(role, sql string) ([]byte, error) {
+	return c.shelf.gather(func(add func([]byte) error) error { return c.Query(c.after, role, sql, add) })
 }
 
 // tidy removes from an error what points into text that the client did not send, and makes a conflict of a clash in a catalog.
@@ -226,12 +229,3 @@ func tidy(err error, own bool) error {
 }
 
 func (c *change) setTag(tag string) { c.tag = pgwire.AppendTag(nil, tag) }
-
-// notify adds a notice or warning for the client.
-func (c *change) notify(severity, code, hint, format string, args ...any) {
-	w := sqlerr.New(code, format, args...)
-	w.Severity, w.SeverityUnlocalized, w.Hint = severity, severity, hint
-	at := len(c.messages)
-	c.messages = sqlerr.Append(c.messages, w)
-	c.messages[at] = 'N' // a notice has an error's fields
-}

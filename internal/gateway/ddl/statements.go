@@ -128,8 +128,13 @@ func (c *change) runPlain(u catalog.Usage) error {
 	if err != nil {
 		return err
 	}
-	r, err := read(run, 0)
-	c.messages, c.tag, c.lastWords = r.messages, r.tag, noticesIn(r.messages)
+	// It runs once, so its notices need not wait.
+	err = each(run, 0, func(messages []byte) error {
+		others, err := c.shelf.tell(messages, c.Notify)
+		c.messages = append(c.messages, others...)
+		return err
+	})
+	c.tag = slices.Clone(run.Tag(0))
 	return cmp.Or(err, run.Close())
 }
 
@@ -215,11 +220,11 @@ func (c *change) fill(table *catalog.Relation, role string, query *pg.Node) erro
 	if err != nil {
 		return err
 	}
-	messages, err := c.Query(c.after, role, text)
+	messages, err := c.query(role, text)
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
 		if count, ok := strings.CutPrefix(string(m.Body()), "INSERT 0 "); ok && m.Type() == 'C' {
 			c.setTag("SELECT " + strings.TrimSuffix(count, "\x00"))
-		} else if m.Type() == 'N' {
+		} else if isNotice(m) {
 			c.messages = append(c.messages, m...)
 		}
 	}

@@ -117,14 +117,33 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) (me
 	return messages, why(s.env.Context, err)
 }
 
+// maxCollectedNotices is the most bytes of notices that collect keeps.
+const maxCollectedNotices = 1 << 20
+
 // collect runs a statement in the transaction, for the gateway's own use, and returns all its messages.
-func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, error) {
+func (s *session) collect(sql string, types []uint32, bind []byte) (all []byte, err error) {
+	var notices int
+	err = s.produce(sql, types, bind, func(messages []byte) error {
+		for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
+			if m.Type() == 'N' {
+				notices += len(m)
+			}
+		}
+		if all = append(all, messages...); notices > maxCollectedNotices {
+			return sqlerr.New("54000", "a function call or an argument that the gateway evaluates may raise at most 1 MiB of notices")
+		}
+		return nil
+	})
+	return all, err
+}
+
+// produce runs such a statement, and passes its messages on as they come.
+func (s *session) produce(sql string, types []uint32, bind []byte, pass func(messages []byte) error) error {
 	for tries := 0; ; tries++ {
 		st, err := s.newStatement(sql, "", types, nil)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		var all []byte
 		run := func() error {
 			s.join(s.level())
 			err := s.admit(st)
@@ -135,16 +154,16 @@ func (s *session) collect(sql string, types []uint32, bind []byte) ([]byte, erro
 			for last := false; !last && err == nil; {
 				var messages []byte
 				messages, last, err = run.Next()
-				all = append(all, messages...)
+				err = cmp.Or(pass(messages), err)
 			}
 			return cmp.Or(err, run.Close())
 		}
 		err = s.watch(st, s.following(st.plan, run))
 		if !errors.Is(err, txn.ErrStaleSchema) {
-			return all, err
+			return err
 		}
 		if err := s.catchUp(tries); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -180,15 +199,16 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 		Tree:      d.Tree, Txn: s.txn, Options: s.begun, Catalog: s.env.Catalog, Path: s.path.schemas, Times: s.env.Times(true),
 		Alone: alone && !s.script.several, Lapsed: s.tx.lapsed,
 		Confine: s.env.Confine,
-		Query: func(cat *catalog.Catalog, role, sql string) ([]byte, error) {
+		Query: func(cat *catalog.Catalog, role, sql string, pass func([]byte) error) error {
 			s.useCatalog(cat)
 			s.tx.withinDDL = true
 			defer func() { s.tx.withinDDL = false }()
 			if role != "" {
 				defer s.actAs(role)()
 			}
-			return s.collect(sql, p.statement.types, args.WithResultFormats(nil))
+			return s.produce(sql, p.statement.types, args.WithResultFormats(nil), pass)
 		},
+		Notify: func(notices []byte) error { return s.stepResult(st, notices) },
 	}
 	statement.Options.ReadOnly = s.tx.readOnly
 	if st.describe {
@@ -199,7 +219,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	s.replay.ahead.note(result.Locks, s.txn.HasSnapshot())
 	if s.tx.private = before; err != nil {
 		s.adopt()
-		return cmp.Or(s.env.Host.Notify(result.Messages), err)
+		return err
 	}
 	if result.Postponed {
 		s.postpone(p.statement.sql, d)

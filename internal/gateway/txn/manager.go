@@ -67,3 +67,6 @@ func (m *Manager) NewTxn(out *boundary.Output, in *boundary.Input) *Txn {
 	t.notice = m.board.add(t)
 	return t
 }
+
+// Budget returns the one for all that the gateway buffers.
+func (m *Manager) Budget() *boundary.Budget { return m.config.Budget }
