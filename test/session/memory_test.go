@@ -80,6 +80,16 @@ func TestAGatewayKeepsToItsBoundsOnMemory(t *testing.T) {
 			tag, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(repeat(20_000, "\n", "%d")), "copy loud from stdin")
 			return tag.String(), err
 		}, "COPY 0"},
+		{"notices of a block", 2, 0, func(c testcluster.Session, _ int) (string, error) {
+			return c.Try("do $$begin for i in 1..30000 loop raise notice '%%', repeat('n', %d); end loop; end$$", 4000)
+		}, "DO"},
+		{"notices of DDL", 1, 0, func(c testcluster.Session, _ int) (string, error) {
+			return c.Try("do $$begin create table noisy (); for i in 1..20000 loop raise notice '%%', repeat('n', %d); end loop; end$$", 4000)
+		}, "DO"},
+		// Each plan stays until its statement has run.
+		{"many new texts", 150, 150 + 100, func(c testcluster.Session, n int) (string, error) {
+			return c.Try("select count(*) as n%d from docs where %s", n, repeat(500, " or ", "(k=%d and body='')"))
+		}, "0"},
 		// One is planned while two run.
 		{"long blocks", 6, 3 * tokensMiB, func(c testcluster.Session, _ int) (string, error) {
 			return c.Try("do 'begin perform from incoming where false and (%s); end'", repeat(maxTokens/3/7, " or ", "k+1=%d"))

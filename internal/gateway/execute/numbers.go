@@ -55,7 +55,7 @@ func (r *Run) numbering(j *job, p *plan.Plan, q *plan.Query) (*physical.Program,
 	if known := j.shape.numbering.Load(); known != nil {
 		return known, nil
 	}
-	program, err := r.spread(q, prober{describer{r.x, &r.env, p, j.shape}}, plan.Caller{ParamTypes: j.shape.ParamTypes, NumbersFirst: true})
+	program, err := q.Spread(r.env.Context, prober{describer{r.x, &r.env, p, j.shape}}, plan.Caller{ParamTypes: j.shape.ParamTypes, NumbersFirst: true})
 	if err != nil && !isAboutText(sqlerr.From(err)) {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, sizes plan.Estimator,
 		}
 	}
 	d := prober{describer{r.x, &r.env, p, j.shape}}
-	program, err := r.spread(q, d, caller)
+	program, err := q.Spread(r.env.Context, d, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,7 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, sizes plan.Estimator,
 		return program, err
 	}
 	caller.Restricted = true
-	return r.spread(q, d, caller)
+	return q.Spread(r.env.Context, d, caller)
 }
 
 // caller asks for a Program that goes by sizes, unless those are nil.
@@ -72,10 +72,6 @@ func (r *Run) caller(j *job, q *plan.Query, sizes plan.Estimator) plan.Caller {
 		caller.Method = plan.Modest
 	}
 	return caller
-}
-
-func (r *Run) spread(q *plan.Query, d plan.Describer, caller plan.Caller) (*physical.Program, error) {
-	return plan.InRoom(r.env.Context, q, d, func(d plan.Describer) (*physical.Program, error) { return q.Spread(r.env.Context, d, caller) })
 }
 
 // check runs a Program's Check, if it has one.

@@ -20,9 +20,7 @@ func (r *Run) settle(j *job, p *plan.Plan, q *plan.Query, first bool) (*plan.Que
 	if settled := q.Settled(j.shape.ParamTypes); settled != nil || !first {
 		return settled, nil
 	}
-	return plan.InRoom(r.env.Context, q, prober{describer{r.x, &r.env, p, j.shape}}, func(d plan.Describer) (*plan.Query, error) {
-		return q.Settle(r.env.Context, d, j.shape.ParamTypes)
-	})
+	return q.Settle(r.env.Context, prober{describer{r.x, &r.env, p, j.shape}}, j.shape.ParamTypes)
 }
 
 // prober is a describer that the planner may ask about statements which PostgreSQL rejects, without failing the transaction.

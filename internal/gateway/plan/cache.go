@@ -40,7 +40,7 @@ type cached struct {
 	plan    *Plan
 }
 
-// Plan is New through the cache. It keeps no reference to sql. Errors are not cached. A long text waits for room until ctx ends.
+// Plan is New through the cache. It keeps no reference to sql. Errors are not cached. A new text waits for room until ctx ends.
 func (c *Cache) Plan(ctx context.Context, cat *catalog.Catalog, path catalog.Path, sql string) (*Plan, error) {
 	if p := c.young.Load().find(cat, path, sql); p != nil {
 		return p, nil

@@ -144,11 +144,16 @@ func (q *Query) Settled(paramTypes []uint32) *Query {
 func (q *Query) Settle(ctx context.Context, d Describer, paramTypes []uint32) (_ *Query, err error) {
 	defer contain(&err)
 	s := q.spread.source
+	turn, err := s.takeSeat(ctx, d, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.leave()
 	node, err := s.parseQuery()
 	if err != nil {
 		return nil, err
 	}
-	b := &builder{ctx: ctx, describer: d, caller: Caller{ParamTypes: paramTypes}}
+	b := &builder{ctx: ctx, describer: turn, caller: Caller{ParamTypes: paramTypes}}
 	if b.analysis, err = s.analyze(node); err != nil {
 		return nil, err
 	}

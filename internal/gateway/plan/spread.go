@@ -49,7 +49,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 		return q.AsWhole(), nil
 	}
 	if caller.Method == Sized {
-		return q.spread.source.program(ctx, d, caller)
+		return q.spread.source.programInTurn(ctx, d, caller)
 	}
 	var known []keptProgram
 	if p := q.spread.programs.Load(); p != nil {
@@ -63,7 +63,7 @@ func (q *Query) Spread(ctx context.Context, d Describer, caller Caller) (*physic
 		}
 	}
 	caller.ParamTypes = slices.Clone(caller.ParamTypes)
-	program, err := q.spread.source.program(ctx, d, caller)
+	program, err := q.spread.source.programInTurn(ctx, d, caller)
 	if err != nil && len(known) == 0 { // or else some steps may have run
 		return nil, q.tryFar(err)
 	} else if err != nil {

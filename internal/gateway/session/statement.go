@@ -244,7 +244,7 @@ func endsFailure(p *plan.Plan) bool {
 func (s *session) plan(sql string) (*plan.Plan, error) {
 	ctx := s.env.Context
 	// A long text may wait for its turn before the statement's own alarm is set.
-	if timeout := s.settings.Current.StatementTimeout; timeout > 0 && len(sql) > plan.ShortText {
+	if timeout := s.settings.Current.StatementTimeout; timeout > 0 && len(sql) > plan.TinyText {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errStatementTimeout)
 		defer cancel()

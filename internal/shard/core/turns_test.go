@@ -34,3 +34,23 @@ func TestOnlyTheNextOfThoseThatHoldNothingProbes(t *testing.T) {
 		t.Errorf("%d probes", r.probes)
 	}
 }
+
+func TestAWaitForOrderEndsByItselfAndClosesNoCycle(t *testing.T) {
+	r := newRig(t, 64)
+	ordering := shardwire.Request{Flags: shardwire.Guessed | shardwire.Orders, Turns: []shardwire.Row{7}}
+	r.client().send(ordering).run().expect(shardwire.None)
+	waiter := r.client().send(shardwire.Request{}, update(1)).run().send(ordering)
+	r.step(Event{Kind: Probed, Branch: &waiter.Branch, Probe: shardwire.Probe{Round: 1}})
+	r.pass(guessLease / 2)
+	if waiter.expectWaiting(); r.probes > 0 {
+		t.Errorf("%d probes", r.probes)
+	}
+	waiter.event(Canceled)
+	waiter.run().expect(shardwire.Failed)
+	waiter.send(shardwire.Request{}, update(2)).run().expect(shardwire.None)
+
+	ordering.LockTimeout = guessLease / 10
+	waiter.send(ordering)
+	r.pass(ordering.LockTimeout)
+	waiter.run().expect(shardwire.None)
+}

@@ -24,7 +24,9 @@ func (b *Batch) locksSeveral(i int) bool {
 // hashOf is the same on all gateways, which must agree on a turn's name.
 func hashOf(text string) uint64 { return xxhash.Sum64String(text) }
 
-func (s *Statement) lockedTables() uint64 { return hashOf(string(s.Access.Writes.With(s.Access.Locks))) }
+func (s *Statement) lockedTables() uint64 {
+	return hashOf(string(s.Access.Writes.With(s.Access.Locks)))
+}
 
 // Unordered reports whether b has such a statement. If so, it returns a hash of the tables that the first one locks.
 func (b *Batch) Unordered() (tables uint64, found bool) {
