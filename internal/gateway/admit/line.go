@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // line is the way to one shard, or to one machine's processors: its window, and the queues before it.
@@ -68,9 +69,10 @@ func (l *line) admits(claim Claim) bool {
 }
 
 // refuse turns away p, which is at one end of the queue, and reports whether it may.
+// Whatever the Gate's delay has beyond the default, p waits first. That slows a closed loop which is too large even for such a delay.
 func (l *line) refuse(p *Place) bool {
 	g := p.gate
-	if l.congested == 0 || g.allowance <= 0 {
+	if l.congested == 0 || g.allowance <= 0 || time.Since(p.since) < g.maxDelay-DefaultMaxDelay {
 		return false
 	}
 	g.allowance--

@@ -20,7 +20,7 @@ func oneMachine(w *world, count int) (all []*shard) {
 
 // The shards' own windows have room for 512 at their narrowest, and 1,024 at rest.
 func TestManyShardsDoNotFloodTheirMachine(t *testing.T) {
-	simulate(t, 64, func(t *testing.T, w *world) {
+	simulateWith(t, 64, patient, func(t *testing.T, w *world) {
 		all := oneMachine(w, 64)
 		var most, served int
 		w.loopOver(1300, 10*time.Second, func(random *rand.Rand) *shard {

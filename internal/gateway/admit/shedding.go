@@ -56,6 +56,8 @@ type shedding struct {
 	crowded bool
 	// spells numbers them from 1. age counts the intervals of this one, and refused the sessions that it has refused.
 	spells, age, refused int
+	// builtUp is how many waited as refusals began. They go at once.
+	builtUp int
 	// excused and recovering count down the intervals since an excuse and since refusals.
 	excused, recovering int
 }
@@ -76,15 +78,14 @@ func (s *shedding) advance(d demand, span float64) {
 		s.continueSpell(d)
 		return
 	}
-	s.phase = orderly
-	if s.crowded && s.backlog(d) >= 0.5 {
-		s.phase = surging
+	if !s.crowded || s.backlog(d) < 1 {
+		s.phase, s.worn = orderly, 0
+		return
 	}
-	switch {
-	case !s.crowded || s.backlog(d) < 1:
-		s.worn = 0
+	switch s.phase = surging; {
 	case s.worn >= 1:
 		s.beginSpell()
+		s.builtUp = d.waiting
 	case float64(d.waiting) >= 0.99*s.depth:
 		s.worn += s.wear(d)
 	}
@@ -110,7 +111,7 @@ func (s *shedding) beginSpell() {
 }
 
 func (s *shedding) continueSpell(d demand) {
-	s.age++
+	s.age, s.builtUp = s.age+1, 0
 	s.refused += d.refused
 	s.recovering = warmUp
 	switch {
@@ -123,11 +124,7 @@ func (s *shedding) continueSpell(d demand) {
 
 // allowance returns how many may be refused in the next interval.
 func (s *shedding) allowance(own strain.Level) int {
-	allowed := s.ration.allows(s.arrears.recent, own)
-	if s.phase == refusing && s.age == 0 { // the queue that has built up goes at once
-		allowed += s.depth
-	}
-	return int(allowed)
+	return int(s.ration.allows(s.arrears.recent, own)) + s.builtUp
 }
 
 // atRest reports whether advance has nothing left to count down.

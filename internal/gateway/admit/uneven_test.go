@@ -6,19 +6,21 @@ import (
 	"time"
 )
 
+// The sound shard can serve 4,000 a second, and the bad one 400. Sessions that hardly pause overload both once they are freed.
 func TestSessionsThatShareABadShardAreFreedForTheOthers(t *testing.T) {
-	withShards(t, func(t *testing.T, bad, sound *shard) {
-		bad.processors, bad.service = true, 10*bad.service
-		bad.after(4*time.Second, func() { sound.took = nil })
-		bad.loopOver(1000, 20*time.Second, func(random *rand.Rand) *shard {
-			bad.sleep(time.Millisecond)
-			return []*shard{bad, sound}[random.IntN(2)]
+	for pause, overloadsBoth := range map[time.Duration]bool{time.Millisecond: true, 150 * time.Millisecond: false} {
+		withShards(t, func(t *testing.T, bad, sound *shard) {
+			bad.processors, bad.service = true, 10*bad.service
+			bad.after(4*time.Second, func() { sound.took = nil })
+			bad.loopOver(1000, 20*time.Second, func(random *rand.Rand) *shard {
+				bad.sleep(pause)
+				return []*shard{bad, sound}[random.IntN(2)]
+			})
+			if rate := len(sound.took) / 16; rate < 2000 || sound.refused > 0 && !overloadsBoth {
+				t.Errorf("with pauses of %v the sound shard served %d a second, and refused %d", pause, rate, sound.refused)
+			}
 		})
-		// It can serve 4,000 a second, and the bad one 400.
-		if rate := len(sound.took) / 16; rate < 2000 || sound.refused > 0 {
-			t.Errorf("the sound shard served %d a second, and refused %d", rate, sound.refused)
-		}
-	})
+	}
 }
 
 func TestAClosedLoopWaitsForAHotShard(t *testing.T) {

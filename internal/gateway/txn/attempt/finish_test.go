@@ -111,7 +111,10 @@ func TestRetryTakesItsRowsInOrderAndDecidesWhereItWaited(t *testing.T) {
 }
 
 func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
-	for opening, want := range map[shardwire.Row]int{4: 1, 3: 0} {
+	for name, c := range map[string]struct {
+		opening Statement
+		want    int
+	}{"the same statement": {update(0, 4), 1}, "a new key": {update(0, 3), 1}, "another statement": {sweep(0), 0}} {
 		s := newScript(t, ReadCommitted)
 		s.PlanTurns(&Batch{Statements: []Statement{update(0, 4)}}, false)
 		s.ran(update(0, 4))
@@ -123,8 +126,8 @@ func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 		age := s.history.age
 		s.now += time.Second
 		s.Begin(&s.given)
-		if shards := s.PlanTurns(&Batch{Statements: []Statement{update(0, opening)}}, false); len(shards) != want || s.history.age != age {
-			t.Errorf("a transaction that opens with row %d queues on shards %v, at age %d after %d", opening, shards, s.history.age, age)
+		if shards := s.PlanTurns(&Batch{Statements: []Statement{c.opening}}, false); len(shards) != c.want || s.history.age != age {
+			t.Errorf("a transaction that opens with %s queues on shards %v, at age %d after %d", name, shards, s.history.age, age)
 		}
 	}
 }
