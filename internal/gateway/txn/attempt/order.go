@@ -62,7 +62,8 @@ func (b *Batch) orderTurns() (turns []turn) {
 func (a *Attempt) PlanOrder(b *Batch, crowded bool) bool {
 	h := &a.history
 	engaged := len(a.outer) > 0 || a.view.anchor == locking || slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.busy() || s.held })
-	if !crowded && !h.contended || engaged || a.failure != nil || a.level == Bare || a.options.ReadOnly {
+	reserved := !a.started && h.toReserve != nil // the turns' holders may be waiting for that
+	if !crowded && !h.contended || engaged || reserved || a.failure != nil || a.level == Bare || a.options.ReadOnly {
 		return false
 	}
 	h.toTake, h.toReserve, h.guessed, h.ordering = inOrder(b.orderTurns()), nil, true, true
