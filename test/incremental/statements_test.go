@@ -85,6 +85,8 @@ DROP SEQUENCE {sequence} {cascade}
 CREATE OR REPLACE VIEW {schema}.v{n} AS SELECT {column} AS k FROM {table}
 CREATE VIEW {schema}.v{n} AS SELECT x.k, {pure}(y.k) AS a, CURRENT_DATE AS b FROM {view} x, {table} y
 CREATE VIEW {schema}.t{n} AS SELECT * FROM {table}
+CREATE VIEW {schema}.v{n} AS SELECT x.one AS k FROM {table} AS x (one)
+CREATE VIEW {schema}.v{n} AS SELECT x.k FROM unnest(NULL::{schema}.pair{few}[]) x
 CREATE MATERIALIZED VIEW {schema}.v{n} AS SELECT * FROM {table}
 ALTER VIEW {view} OWNER TO {role}
 ALTER VIEW {view} RENAME TO v{n}

@@ -214,18 +214,26 @@ BEGIN
   RETURN d || jsonb_build_object('Fingerprint', hashtextextended(concat(d, entries), 0) & 9223372036854775807);
 END $$;
 
+-- The users' triggers that are on, and some that are not.
+CREATE FUNCTION pg_sluice.list_triggers(target oid, others oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
+      'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled IN ('A', 'R'),
+      'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
+      'Deferrable', nullif(tgdeferrable, false),
+      'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
+    FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND (tgenabled <> 'D' OR oid = ANY (others)));
+END $$;
+
 CREATE FUNCTION pg_sluice.describe_triggers(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  suspended CONSTANT oid[] := ARRAY(SELECT trigger FROM sluice.suspended WHERE relation = target);
 BEGIN
   RETURN jsonb_build_object(
     'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
         tgtype & 60 | CASE WHEN tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
       FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
-    'Triggers', (SELECT jsonb_agg(jsonb_build_object('Name', tgname, 'Function', tgfoid::bigint, 'On', tgtype & 60,
-        'Row', tgtype & 1 = 1, 'Before', tgtype & 2 = 2, 'Always', tgenabled <> 'O',
-        'Definition', CASE WHEN tgqual IS NOT NULL THEN pg_get_triggerdef(oid) END,
-        'Deferrable', nullif(tgdeferrable, false),
-        'Transition', CASE WHEN coalesce(tgoldtable, tgnewtable) IS NOT NULL THEN true END) ORDER BY tgname)
-      FROM pg_trigger WHERE tgrelid = target AND NOT tgisinternal AND tgenabled <> 'D'),
+    'Triggers', pg_sluice.list_triggers(target, '{}'), 'Awake', CASE WHEN suspended <> '{}' THEN pg_sluice.list_triggers(target, suspended) END,
     'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1));
 END $$;
 
@@ -346,6 +354,25 @@ BEGIN
   RETURN jsonb_build_object('Born', coalesce((SELECT coalesce((description -> 'Born')::bigint, 0) FROM sluice.objects WHERE key = object), now));
 END $$;
 
+-- The keys of the objects whose queries and expressions may use some row types, however indirectly. How PostgreSQL prints those depends
+-- on all of the types' columns: lists of aliases and rows go by position, and a name in USING gets aliases once it is ambiguous.
+CREATE FUNCTION pg_sluice.users_of_rows(types oid[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(WITH RECURSIVE users (class, id) AS (
+      SELECT 'pg_type'::regclass::oid, unnest(types) UNION ALL SELECT 'pg_class'::regclass, typrelid FROM pg_type WHERE oid = ANY (types)
+      UNION SELECT d.* FROM users, LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = class AND refobjid = id OFFSET 0) d)
+    SELECT DISTINCT key FROM users, LATERAL (SELECT key FROM sluice.objects WHERE key = CASE class::regclass
+      WHEN 'pg_proc'::regclass THEN 'f' || id
+      WHEN 'pg_type'::regclass THEN 't' || (SELECT oid FROM pg_type WHERE oid = id AND typtype = 'd')
+      WHEN 'pg_class'::regclass THEN 'r' || (SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = id), oid) FROM pg_class WHERE oid = id AND relkind IN ('r', 'p', 'i', 'I'))
+      WHEN 'pg_rewrite'::regclass THEN 'r' || (SELECT ev_class FROM pg_rewrite WHERE oid = id)
+      WHEN 'pg_policy'::regclass THEN 'r' || (SELECT polrelid FROM pg_policy WHERE oid = id)
+      WHEN 'pg_attrdef'::regclass THEN 'r' || (SELECT adrelid FROM pg_attrdef WHERE oid = id)
+      WHEN 'pg_trigger'::regclass THEN 'r' || (SELECT tgrelid FROM pg_trigger WHERE oid = id AND NOT tgisinternal AND tgqual IS NOT NULL)
+      WHEN 'pg_constraint'::regclass THEN (SELECT CASE conrelid WHEN 0 THEN 't' || contypid ELSE 'r' || conrelid END FROM pg_constraint WHERE oid = id AND contype = 'c')
+    END OFFSET 0) described);
+END $$;
+
 -- Describes the objects that have changed, and those whose keys are given as holders: their descriptions may hold a name that has.
 -- The scope is that of pg_sluice.survey, or 'anew' to describe all objects whatever their stamps.
 CREATE FUNCTION pg_sluice.describe(scope text, touched oid[], written regclass[], holders text[]) RETURNS void LANGUAGE plpgsql
@@ -360,6 +387,8 @@ DECLARE
   functions oid[];
   sought text[] := '{}';
   present text[] := '{}';
+  fresh text[] := '{}';
+  reshaped oid[] := '{}';
   o record;
 BEGIN
   IF holders <> '{}' THEN
@@ -386,6 +415,10 @@ BEGIN
   LOOP
     present := array_append(present, o.kind || o.id);
     CONTINUE WHEN o.stamp = o.stored AND scope <> 'anew';
+    fresh := array_append(fresh, o.kind || o.id);
+    IF o.kind = 't' AND o.stored <> 0 AND scope <> 'anew' THEN
+      reshaped := array_append(reshaped, o.id);
+    END IF;
     PERFORM pg_sluice.store(o.kind || o.id, o.stamp, now, CASE o.kind WHEN 't' THEN sluice.describe_type(o.id)
       WHEN 'r' THEN sluice.describe_relation(o.id) || pg_sluice.birth('r' || o.id, now) ELSE sluice.describe_function(o.id) || pg_sluice.birth('f' || o.id, now) END);
   END LOOP;
@@ -409,6 +442,10 @@ BEGIN
     EXCEPT SELECT unnest(present));
   IF sought <> '{}' THEN
     PERFORM pg_sluice.forget(sought, now);
+  END IF;
+  IF reshaped <> '{}' THEN
+    holders := ARRAY(SELECT unnest(pg_sluice.users_of_rows(ARRAY(SELECT oid FROM pg_type WHERE oid = ANY (reshaped) AND typrelid <> 0))) EXCEPT SELECT unnest(fresh));
+    PERFORM pg_sluice.describe('tables', '{}', '{}', holders) WHERE holders <> '{}';
   END IF;
 END $$;
 

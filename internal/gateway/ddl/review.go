@@ -24,6 +24,13 @@ func (c *change) review(before, after *catalog.Catalog, forced bool, ask foresee
 	if after.Shards == 1 {
 		return nil
 	}
+	before, err := before.Awake()
+	if err != nil {
+		return err
+	}
+	if after, err = after.Awake(); err != nil {
+		return err
+	}
 	losses, err := foresee.Losses(context.Background(), before, after, ask)
 	if err != nil {
 		return err
