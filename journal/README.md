@@ -102,6 +102,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [moving-in](moving-in.md) | How are another server's changes replayed across shards? |
 | | [relocation](relocation.md) | How does a row with triggers and children change shards? |
 | | [twins](twins.md) | How does a table change its placement while it is in use? |
+| | [index-copies](index-copies.md) | How does a move get the same indexes, keys and rows as the table has? |
 | | [global-keys](global-keys.md) | How is a unique key enforced without the shard key, and what comes next? |
 | | [one-write](one-write.md) | How do writes in `WITH` share tables across shards? |
 | | [posts](posts.md) | What does an audit trigger cost for many rows? |

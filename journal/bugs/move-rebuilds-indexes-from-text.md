@@ -1,24 +1,33 @@
-# Some indexes keep a table from changing its placement
+# A move rebuilt indexes from their printed text
 
-**This bug is open.** Found by a model that moved tables with many kinds of indexes.
+Found by models that moved tables with many kinds of indexes, and that read what the code assumes of PostgreSQL.
 
-## How it shows
+## How it showed
 
-```sql
-CREATE TABLE people (id int, first text, last text);
-CREATE FUNCTION full_name(people) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT $1.first || ' ' || $1.last$$;
-CREATE INDEX ON people (full_name(people));
-SELECT create_distributed_table_concurrently('people', 'id');  -- 42P01: missing FROM-clause entry for table "people"
-```
-
-A move also gets 42501 if the table's owner has no `USAGE` on the schema of an index's operator class or function. That happens when one role makes an index with `ext.gin_trgm_ops`, and then gives the table to another.
-
-Both come before any row is copied, and the table stays as it was. `create_distributed_table` takes these tables, which then cannot be placed anew. The move succeeds once the index is dropped, or the right is granted.
+| Index | Result |
+| --- | --- |
+| A simple `CASE` on `citext` | The move succeeded, and the index then found 0 of 10 rows. |
+| `WHERE status IN (...)` on a `varchar`, `BETWEEN` beside another condition, `NULLIF` on `citext` | 55006, after all rows had been copied |
+| A function of the whole row | 42P01 |
+| An operator class in a schema that the owner may not use | 42501 |
+| An SQL function that names another without its schema | 42883 |
+| `UNIQUE (lower(email))` | 22004 |
+| Any, after a cancelled `REINDEX CONCURRENTLY` | 23505, after the copy |
 
 ## Cause
 
-`pg_sluice.make_twin` runs the text of each index on the twin, as the table's owner. The names in it are looked up again, with that role's rights. A whole row is named by its table, and the twin has another name and another row type.
+The twin's indexes were made by running `pg_get_indexdef` again, and were paired with the table's by their printed expressions. Printing is not reversible. A simple `CASE` is printed without its operator, so two different indexes print alike, and a list that is parsed again prints differently.
+
+The last two rows had causes of their own. `key_finder` formatted an expression's missing name. And the swap gave one name to both indexes of the table of large values.
 
 ## Fix
 
-None yet. Copying the index's rows in the catalogs would look up no name. A whole row would still have to be converted to the table's type.
+The index's rows in the catalogs are copied, and the swap compares the trees. Functions run under their writers' path. [Indexes and paths](../index-copies.md) has the options.
+
+## Cost
+
+An index that calls a user's function is filled row by row, and not by a sort. The figures are on that page.
+
+## Test
+
+`TestDrawnIndexesFindWhatScansDo`, `TestAnIndexMayUseASchemaThatItsOwnerMayNot` and `TestATableMovesAfterACancelledReindex` in `test/twins`.

@@ -166,13 +166,6 @@ func TestAClosedConstraintThatCodeSetsOnTwoShards(t *testing.T) {
 	testcluster.KnownBug(t, "constraint-in-closed-schema", testcluster.SQLState(err) == "0A000")
 }
 
-func TestMovingATableWithAnIndexOnItsWholeRow(t *testing.T) {
-	s := begin(t, `CREATE TABLE people (k int, name text);
-		CREATE FUNCTION label(people) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1.name'; CREATE INDEX ON people (label(people))`)
-	_, err := s.Try("SELECT create_distributed_table_concurrently('people', 'k')")
-	testcluster.KnownBug(t, "move-rebuilds-indexes-from-text", testcluster.SQLState(err) == "42P01")
-}
-
 func TestAParallelPlanThatReadsSessions(t *testing.T) {
 	s := begin(t, `CREATE FUNCTION busy() RETURNS boolean LANGUAGE plpgsql STABLE PARALLEL SAFE
 		AS $$BEGIN RETURN (SELECT count(*) > 0 FROM pg_stat_activity); END$$`)

@@ -16,7 +16,7 @@ var (
 	logging   = step{"logging", "start_log", "true"}
 	starting  = step{"starting", "read_rows", "true"}
 	copying   = step{"copying", "read_rows", "EXISTS (SELECT FROM sluice.twins t WHERE copied > '(0,0)' AND NOT sluice.is_own(t.tableoid, t.ctid, t.xmin))"}
-	indexing  = step{"indexing", "index_twin", "true"}
+	indexing  = step{"indexing", "index_twin", "EXISTS (SELECT FROM sluice.twins WHERE copied > '(0,0)')"}
 	following = step{"following", "take_changes", "true"}
 	switching = step{"switching", "swap_twin", "true"}
 	clearing  = step{"clearing", "drop_twins", "true"}

@@ -37,17 +37,17 @@ BEGIN
 END $$;
 
 -- A deferred check looks for its rows on the shard that queued it, so none may be waiting while rows leave.
--- Those of a foreign key wait on either of its tables, and on the right shards if an earlier transaction placed that.
+-- Those of a foreign key wait on either of its tables. Unless the table is placed anew, they are on the right shards if an earlier transaction placed the other.
 -- Only DDL shows whether any does, and this takes it back.
-CREATE FUNCTION sluice.require_no_deferred_checks(target regclass, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.require_no_deferred_checks(target regclass, anew boolean, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 DECLARE
   moving oid[] := target::oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(target));
   written regclass;
 BEGIN
   PERFORM sluice.authorize(token);
   FOR written IN SELECT DISTINCT tgrelid FROM pg_trigger WHERE tgdeferrable AND tgrelid IN (SELECT unnest(sluice.locked()))
-    AND (tgrelid = ANY (moving) OR tgconstrrelid = ANY (moving) AND tgrelid NOT IN (
-      SELECT objoid FROM pg_seclabel WHERE provider = 'sluice' AND classoid = 'pg_class'::regclass AND NOT sluice.is_own(tableoid, ctid, xmin)))
+    AND (tgrelid = ANY (moving) OR tgconstrrelid = ANY (moving) AND (anew OR tgrelid NOT IN (
+      SELECT objoid FROM pg_seclabel WHERE provider = 'sluice' AND classoid = 'pg_class'::regclass AND NOT sluice.is_own(tableoid, ctid, xmin))))
   LOOP
     BEGIN
       EXECUTE format('ALTER TABLE ONLY %s RESET (fillfactor)', written);

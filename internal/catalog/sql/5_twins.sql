@@ -1,4 +1,5 @@
 -- The hidden copies of a table that is changing its placement; see package twin.
+-- Here they are made, kept informed and swapped in. 5_twin_rows.sql fills them.
 
 -- All that decides how a table's rows lie in its files. The rows of a twin have nulls for dropped columns, whose types so do not matter.
 CREATE FUNCTION pg_sluice.row_layout(target oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
@@ -7,16 +8,23 @@ BEGIN
     FROM pg_attribute WHERE attrelid = target AND attnum > 0);
 END $$;
 
--- Each index, with all that decides its contents. Equal ones are numbered.
+-- Each index, with all that decides its contents. Equal ones are numbered. Different expressions can print alike, so this has their trees.
 CREATE FUNCTION pg_sluice.index_layouts(target oid) RETURNS TABLE (index oid, layout text, number bigint) LANGUAGE sql STABLE AS $$
   SELECT indexrelid, layout, row_number() OVER (PARTITION BY layout ORDER BY indexrelid)
   FROM pg_index JOIN pg_class i ON i.oid = indexrelid,
     concat(relam, ';', reloptions, indnkeyatts, ';', indkey, ';', indcollation, ';', indclass, ';', indoption, ';',
-      ARRAY(SELECT attoptions::text FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum), pg_get_expr(indexprs, target), ';', pg_get_expr(indpred, target)) layout
+      ARRAY(SELECT attoptions::text FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum), indexprs, ';', indpred) layout
   WHERE indrelid = target;
 $$;
 
+-- The functions that an index calls, apart from compiled ones.
+CREATE FUNCTION pg_sluice.index_code(i pg_index) RETURNS SETOF pg_proc LANGUAGE sql STABLE AS $$
+  SELECT * FROM pg_proc WHERE oid = ANY (ARRAY(SELECT called[1]::oid FROM regexp_matches(concat(i.indexprs, i.indpred), ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called))
+    AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'));
+$$;
+
 -- What a move relies on. A new file stands for TRUNCATE and rewrites, which fire no trigger. Types decide the texts of rows.
+-- An index's new file or function may give it other entries than its copy has. What a failed build has left may go at any time.
 CREATE FUNCTION pg_sluice.facts(target oid) RETURNS text[] LANGUAGE plpgsql STABLE :BY_INDEX AS $$
 DECLARE
   used CONSTANT oid[] := ARRAY(WITH RECURSIVE types (type) AS (
@@ -26,8 +34,10 @@ DECLARE
       UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = type UNION ALL SELECT rngsubtype FROM pg_range WHERE rngmultitypid = type) AS parts (part)
     WHERE part >= 16384) TABLE types);
 BEGIN
-  RETURN (SELECT ARRAY[concat(ROW(oid::regclass, relfilenode, relowner, sluice.shard_count())),
-      ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = target ORDER BY 1)::text]
+  RETURN (SELECT ARRAY[concat(ROW(oid::regclass, relfilenode, relowner, sluice.shard_count(), pg_sluice.key_finder(target))),
+      ARRAY(SELECT ROW(indexrelid, c.relfilenode, ARRAY(SELECT hashtextextended(concat(ROW(prosrc, prosqlbody, proconfig, proisstrict)), 0) FROM pg_sluice.index_code(i) ORDER BY 1))
+        FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = target AND (indisvalid OR NOT sluice.is_scaffold(c.relname)) ORDER BY indexrelid)::text,
+      ARRAY(SELECT k.oid FROM pg_constraint k WHERE conrelid = 0 AND contypid = ANY (used) UNION ALL SELECT t.oid FROM pg_type t WHERE t.oid = ANY (used) AND typnotnull ORDER BY 1)::text]
     || ARRAY(SELECT concat(ROW(typrelid, pg_sluice.row_layout(typrelid))) FROM pg_type t WHERE t.oid = ANY (used) AND typrelid <> 0)
     || ARRAY(SELECT concat(ROW(e.oid, enumlabel)) FROM pg_enum e WHERE enumtypid = ANY (used))
     || ARRAY(SELECT concat(ROW(t.oid, tgenabled)) FROM pg_trigger t WHERE tgrelid = target AND tgfoid = to_regproc('pg_sluice.logs_changes'))
@@ -45,16 +55,47 @@ CREATE FUNCTION pg_sluice.key_finder(target oid) RETURNS text LANGUAGE sql STABL
   SELECT string_agg(format('stored.%I OPERATOR(pg_catalog.=) ("sluice lines".gone).%1$I', attname), ' AND ')
   FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n]
   LEFT JOIN pg_attribute ON (attrelid, attnum) = (target, indkey[n])
-  WHERE indrelid = target AND indisunique AND indpred IS NULL GROUP BY indexrelid
+  WHERE indrelid = target AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+    AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = target AND contype = 'n' AND NOT convalidated) GROUP BY indexrelid
   HAVING every((attnotnull AND atttypid < 16384 AND opcdefault AND indcollation[n] = attcollation) IS TRUE) ORDER BY indexrelid LIMIT 1;
 $$;
 
--- Makes an empty table whose files could be those of the model, and returns its finder. Its indexes are not unique, since shards' changes arrive
--- in no common order, and are not kept until sluice.index_twin. The replication role turns the event triggers off.
+-- Gives a twin an unbuilt copy of an index, by copying its rows in the catalogs. CREATE INDEX would look its names up again, and run its code.
+-- The copy is not unique, since shards' changes arrive in no common order.
+CREATE FUNCTION pg_sluice.copy_index(model pg_index, twin regclass, name name) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  class pg_class;
+  keys pg_index := model;
+  part pg_attribute;
+BEGIN
+  -- A backend never reads the definition of an index again in the transaction that made it. So this one only hands over
+  -- its file, and is dropped as a partitioned index, which has none.
+  EXECUTE format('CREATE INDEX twin_file ON %s ((0))', twin);
+  SELECT * INTO STRICT class FROM pg_class WHERE oid = 'sluice.twin_file'::text::regclass;
+  UPDATE pg_class SET relkind = 'I', relfilenode = 0 WHERE oid = class.oid;
+  DROP INDEX sluice.twin_file;
+
+  SELECT pg_nextoid('pg_class', 'oid', 'pg_class_oid_index'), name, relam, relnatts, reloptions
+    INTO class.oid, class.relname, class.relam, class.relnatts, class.reloptions FROM pg_class WHERE oid = model.indexrelid;
+  INSERT INTO pg_class SELECT class.*;
+  FOR part IN SELECT * FROM pg_attribute WHERE attrelid = model.indexrelid LOOP
+    part.attrelid := class.oid;
+    INSERT INTO pg_attribute SELECT part.*;
+  END LOOP;
+  SELECT class.oid, twin, false, false, false, false, false, false, false, true, true
+    INTO keys.indexrelid, keys.indrelid, keys.indisunique, keys.indisprimary, keys.indisexclusion, keys.indisclustered, keys.indisreplident,
+      keys.indisvalid, keys.indisready, keys.indislive, keys.indimmediate;
+  INSERT INTO pg_index SELECT keys.*;
+  -- It goes with its table, and with an operator class, without which it could not even be dropped.
+  INSERT INTO pg_depend SELECT 'pg_class'::regclass, class.oid, 0, needed.*, 0, 'a'
+    FROM (SELECT 'pg_class'::regclass, twin::oid UNION SELECT 'pg_opclass'::regclass, used FROM unnest(model.indclass) used WHERE used >= 16384) needed;
+END $$;
+
+-- Makes an empty table whose files could be those of the model, and returns its finder. Its indexes are not kept until sluice.index_twin.
+-- The replication role turns the event triggers off.
 CREATE FUNCTION pg_sluice.make_twin(name name, model regclass) RETURNS text LANGUAGE plpgsql SET session_replication_role = replica AS $$
 DECLARE
   original CONSTANT pg_class := (SELECT c FROM pg_class c WHERE oid = model);
-  home CONSTANT pg_namespace := (SELECT n FROM pg_namespace n WHERE nspname = 'sluice');
   finder text := pg_sluice.key_finder(model);
   twin regclass;
   command text;
@@ -76,14 +117,10 @@ BEGIN
   UPDATE pg_class SET relowner = original.relowner,
       reloptions = CASE WHEN oid = twin THEN ARRAY(SELECT o FROM unnest(original.reloptions) o WHERE o !~ '^autovacuum_enabled=') END || CASE WHEN relkind <> 'i' THEN '{autovacuum_enabled=off}'::text[] END
     WHERE oid IN (SELECT pg_sluice.files_of(twin));
-  -- Reading an index's expressions may run its owner's code.
-  UPDATE pg_namespace SET nspacl = nspacl || makeaclitem(original.relowner, nspowner, 'CREATE', false) WHERE oid = home.oid;
-  PERFORM sluice.run_as_owner(twin, string_agg(format('CREATE INDEX %I ON %s %s;', name || '_' || indexrelid, twin,
-      substr(definition, strpos(definition, opening) + length(opening))), '') || 'SELECT NULL', 'pg_catalog')
-    FROM pg_index JOIN pg_class i ON i.oid = indexrelid, sluice.backend_indexdef(indexrelid) definition, format('INDEX %I ON %s ', relname, model) opening
-    WHERE indrelid = model HAVING count(*) > 0;
-  UPDATE pg_namespace SET nspacl = home.nspacl WHERE oid = home.oid;
+  -- Nor must it keep a type from being dropped or narrowed. The move then gives up, since its facts have changed.
+  DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = twin AND objsubid > 0;
   UPDATE pg_index SET indisvalid = false, indisready = false WHERE indrelid = twin;
+  PERFORM pg_sluice.copy_index(i, twin, (name || '_' || indexrelid)::name) FROM pg_index i WHERE indrelid = model;
   -- pg_dump leaves out the members of an extension.
   INSERT INTO pg_depend SELECT 'pg_class'::regclass, twin, 0, tableoid, oid, 0, 'e' FROM pg_extension WHERE extname = 'plpgsql';
   RETURN finder;
@@ -96,6 +133,7 @@ CREATE FUNCTION pg_sluice.files_of(target oid) RETURNS SETOF oid LANGUAGE sql ST
 $$;
 
 -- A trigger's condition calls this as the row changes, so that nested writes keep their order. PostgreSQL sleeps in whole milliseconds.
+-- The writer's snapshot may show a delay that has been replaced since. Its xmax tells that under any snapshot.
 CREATE FUNCTION pg_sluice.log_change(twin name, old_place tid, old bytea, new_place tid, new bytea) RETURNS boolean LANGUAGE plpgsql
   SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -103,7 +141,7 @@ DECLARE
 BEGIN
   INSERT INTO sluice.twin_changes SELECT twin, place, moment, pg_current_xact_id(), added, image
     FROM (VALUES (old_place, false, old), (new_place, true, new)) AS versions (place, added, image) WHERE place IS NOT NULL;
-  PERFORM pg_sleep(greatest(delay, 1000) / 1e6) FROM sluice.twins WHERE name = twin AND delay > 0 AND delay > pg_lsn_hash(moment) & 1023;
+  PERFORM pg_sleep(greatest(delay, 1000) / 1e6) FROM sluice.twins WHERE name = twin AND delay > 0 AND xmax = 0 AND delay > pg_lsn_hash(moment) & 1023;
   RETURN false;
 END $$;
 
@@ -180,79 +218,6 @@ BEGIN
   RAISE object_in_use USING MESSAGE = 'a split or other DDL has changed the table while its rows were being moved', HINT = 'Nothing has moved. Run the statement again.';
 END $$;
 
--- Runs a query for places and lines, until those have taken the room. It returns the lines, the last place unless it has run to the end,
--- and its snapshot. Being STABLE, it has only one.
-CREATE FUNCTION sluice.fetch_lines(query text, room integer) RETURNS text[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  place tid;
-  last tid := '(0,0)';
-  line text;
-  lines text[] := '{}';
-BEGIN
-  FOR place, line IN EXECUTE query LOOP
-    IF place <= last THEN
-      RAISE internal_error USING MESSAGE = 'a table is not read in the order of its pages';
-    END IF;
-    lines := array_append(lines, line);
-    last := place;
-    room := room - octet_length(line);
-    EXIT WHEN room <= 0;
-  END LOOP;
-  RETURN lines || ARRAY[CASE WHEN room <= 0 THEN last::text END, pg_current_snapshot()::text];
-END $$;
-
--- Returns the lines of the next rows, and forgets the changes that they show. Line is SQL for that of a row called stored.
-CREATE FUNCTION sluice.read_rows(twin name, line text, room integer, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED :EXACT
-  SET session_replication_role = replica SET enable_seqscan = off SET enable_bitmapscan = off SET enable_tidscan = on AS $$
-DECLARE
-  the_end CONSTANT tid := '(4294967295,65535)';
-  t sluice.twins;
-  fetched text[];
-  count integer;
-  reached tid;
-BEGIN
-  PERFORM sluice.authorize(token);
-  t := pg_sluice.hold_twin(twin, true);
-  IF t.copied = the_end THEN
-    RETURN;
-  END IF;
-  -- Only the owner may plan the query, which can run its code. The view gets it past policies, and no other transaction sees that.
-  EXECUTE format('CREATE VIEW sluice.%I AS SELECT ctid, * FROM ONLY %s WHERE ctid > %L; GRANT SELECT ON sluice.%1$I TO PUBLIC', twin || '_rest', t.relation::regclass, t.copied);
-  fetched := pg_sluice.as_owner(t.relation, format('SELECT sluice.fetch_lines($1[1], %s)', room),
-    ARRAY[format('SELECT ctid, %s FROM sluice.%I stored', line, twin || '_rest')], 'pg_catalog, pg_temp');
-  EXECUTE format('DROP VIEW sluice.%I', twin || '_rest');
-  count := cardinality(fetched) - 2;
-  reached := coalesce(fetched[count + 1]::tid, the_end);
-  DELETE FROM sluice.twin_changes c WHERE c.twin = t.name AND place > t.copied AND place <= reached AND pg_visible_in_snapshot(xid, fetched[count + 2]::pg_snapshot);
-  UPDATE sluice.twins SET copied = reached WHERE name = t.name;
-  RETURN QUERY SELECT unnest(fetched[:count]);
-END $$;
-
--- Takes some changes, once all rows are copied, and returns their lines. A row of nulls says that there may be more.
-CREATE FUNCTION sluice.take_changes(twin name, line text, room integer, token bytea) RETURNS TABLE (is_added boolean, spelled text) LANGUAGE plpgsql :PRIVILEGED :EXACT
-  SET enable_seqscan = off SET enable_bitmapscan = off SET enable_sort = off AS $$
-DECLARE
-  most CONSTANT integer := 8192;
-  target regclass;
-  sample text;
-  taken tid[];
-  more boolean;
-  side record;
-BEGIN
-  PERFORM sluice.authorize(token);
-  target := (pg_sluice.hold_twin(twin, true)).relation;
-  sample := (SELECT 'NULL::' || reltype::regtype FROM pg_class WHERE oid = target);
-  SELECT array_agg(at) FILTER (WHERE earlier < room), count(*) = most OR max(earlier) >= room INTO taken, more
-  FROM (SELECT at, sum(size) OVER (ORDER BY place, moment ROWS UNBOUNDED PRECEDING) - size AS earlier FROM (
-    SELECT ctid AS at, place, moment, octet_length(image) AS size FROM sluice.twin_changes c WHERE c.twin = take_changes.twin ORDER BY place, moment LIMIT most) first) sized;
-  FOR side IN WITH gone AS (DELETE FROM sluice.twin_changes WHERE ctid = ANY (taken) RETURNING added, image) SELECT added, array_agg(image) AS images FROM gone GROUP BY added LOOP
-    EXECUTE format('SELECT sluice.offer_rows(0, ARRAY(SELECT pg_sluice.imaged_row(image, %s) FROM unnest($1) image), $2)', sample) USING side.images, token;
-    RETURN QUERY SELECT side.added,
-      unnest(pg_sluice.as_owner(target, format('SELECT ARRAY(SELECT %s FROM sluice.offered_rows(0, %s) stored)', line, sample), NULL, 'pg_catalog, pg_temp'));
-  END LOOP;
-  RETURN QUERY SELECT NULL::boolean, NULL::text WHERE more;
-END $$;
-
 -- Sets the delay of a table's writers, and returns the length of its log.
 CREATE FUNCTION sluice.delay_writers(twin name, microseconds integer, token bytea) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
@@ -261,54 +226,24 @@ BEGIN
   RETURN (SELECT count(*) FROM sluice.twin_changes c WHERE c.twin = delay_writers.twin);
 END $$;
 
--- Deletes rows from one of a table's twins, and inserts others, by their texts. No text is in both. Spelling is SQL for that of a row called stored.
-CREATE FUNCTION sluice.write_twin(twin name, part name, spelling text, removed text[], added text[], token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :EXACT
-  SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+-- Builds one of the indexes that a table's twins lack, and returns a row if there was any. PostgreSQL does so as its owner, and from
+-- version 17 on under the path pg_catalog. So those that call users' code are built early, while the twin is empty, and then kept.
+CREATE FUNCTION sluice.index_twin(twin name, early boolean, session_path text, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED :EXACT
+  SET max_parallel_maintenance_workers = 0 AS $$
 DECLARE
-  path text;
-  written regclass;
-BEGIN
-  PERFORM sluice.authorize(token);
-  path := sluice.usual_path((pg_sluice.hold_twin(twin, false)).relation) || ', pg_temp';
-  written := format('sluice.%I', part);
-  IF cardinality(removed) > 0 THEN
-    PERFORM pg_sluice.write_lines(written, format('DELETE FROM %1$s WHERE ctid OPERATOR(pg_catalog.=) ANY (ARRAY(SELECT found.place
-      FROM (SELECT line::%1$s, pg_catalog.count(*) FROM pg_catalog.unnest($1) line GROUP BY line OFFSET 0) AS "sluice lines" (gone, copies),
-      LATERAL (SELECT %2$s FROM (SELECT ("sluice lines".gone).*) stored OFFSET 0) AS "sluice wanted" (spelled),
-      LATERAL (SELECT stored.ctid FROM %1$s stored WHERE %3$s AND %2$s OPERATOR(pg_catalog.=) "sluice wanted".spelled LIMIT "sluice lines".copies) AS found (place)))',
-      written, spelling, (SELECT finder FROM sluice.twins WHERE name = part)), removed, path);
-  END IF;
-  IF cardinality(added) > 0 THEN
-    PERFORM pg_sluice.write_lines(written, format('INSERT INTO %1$s SELECT (parsed).* FROM (SELECT pg_catalog.unnest($1)::%1$s OFFSET 0) AS lines (parsed)', written), added, path);
-  END IF;
-END $$;
-
--- Runs a statement that must write one row for each line, as the twin's owner.
-CREATE FUNCTION pg_sluice.write_lines(twin regclass, statement text, lines text[], path text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  counting CONSTANT text := 'WITH done AS (' || statement || ' RETURNING NULL) SELECT ARRAY[pg_catalog.count(*)] FROM done';
-BEGIN
-  IF cardinality(lines) <> (CASE WHEN (SELECT rolsuper FROM pg_class c JOIN pg_authid a ON a.oid = relowner WHERE c.oid = twin)
-    THEN pg_sluice.runner(counting, lines, 'pg_catalog, pg_temp') ELSE pg_sluice.as_owner(twin, counting, lines, path) END)[1]::bigint THEN
-    RAISE internal_error USING MESSAGE = 'the copy of a table does not match its changes', HINT = 'Nothing has moved.';
-  END IF;
-END $$;
-
--- Builds one of the indexes that a table's twins lack, and returns a row if there was any. PostgreSQL does so as its owner.
-CREATE FUNCTION sluice.index_twin(twin name, token bytea) RETURNS SETOF text LANGUAGE plpgsql :PRIVILEGED :EXACT SET max_parallel_maintenance_workers = 0 AS $$
-DECLARE
-  target oid;
+  target regclass;
   unbuilt text;
 BEGIN
   PERFORM sluice.authorize(token);
   target := (pg_sluice.hold_twin(twin, false)).relation;
-  FOR unbuilt IN SELECT indexrelid::regclass FROM sluice.twins JOIN pg_index ON indrelid = format('sluice.%I', name)::regclass
-    WHERE relation = target AND NOT indisvalid ORDER BY name, indexrelid LIMIT 1
-  LOOP
+  SELECT indexrelid::regclass INTO unbuilt FROM sluice.twins JOIN pg_index i ON indrelid = format('sluice.%I', name)::regclass
+    WHERE relation = target AND NOT indisvalid AND (NOT early OR EXISTS (SELECT FROM pg_sluice.index_code(i) WHERE pg_sluice.is_user_schema(pronamespace)))
+    ORDER BY name, indexrelid LIMIT 1;
+  IF FOUND THEN
     RETURN NEXT unbuilt;
-    PERFORM set_config('search_path', sluice.usual_path(target) || ', pg_temp', true);
+    PERFORM sluice.use_code_path(target::text, session_path);
     EXECUTE pg_catalog.format('REINDEX INDEX %s', unbuilt);
-  END LOOP;
+  END IF;
 END $$;
 
 -- Exchanges the files of two tables and of their indexes, as a rewrite does.
@@ -332,10 +267,10 @@ BEGIN
   UPDATE pg_depend SET refobjid = c.oid FROM pg_class c WHERE c.oid IN (target, twin) AND classid = 'pg_class'::regclass AND objid = c.reltoastrelid AND deptype = 'i';
   UPDATE pg_class SET reloptions = (SELECT old.reloptions FROM pg_class t JOIN pg_class old ON old.oid = t.reltoastrelid WHERE t.oid = twin)
     WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = target);
-  -- Those tables and their indexes are named by their owners' OIDs, and the twin's will be given out again.
+  -- Those tables and their indexes are named by their owners' OIDs, and the twin's will be given out again. A failed REINDEX leaves a second index.
   FOREACH holder IN ARRAY ARRAY[twin, target] LOOP
     UPDATE pg_class SET relname = concat('pg_toast_', holder, CASE WHEN holder = twin THEN '_old' END, CASE relkind WHEN 'i' THEN '_index' END)
-      WHERE oid IN (SELECT pg_sluice.files_of(reltoastrelid) FROM pg_class WHERE oid = holder);
+      WHERE oid IN (SELECT pg_sluice.files_of(reltoastrelid) FROM pg_class WHERE oid = holder) AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = oid AND NOT indisvalid);
   END LOOP;
 END $$;
 
@@ -347,8 +282,8 @@ BEGIN
   UPDATE pg_class SET relname = relname WHERE oid = target AND EXISTS (TABLE gone);
 END $$;
 
--- Puts a twin's rows in the place of its table's, or of its key's entries.
-CREATE FUNCTION sluice.swap_twin(twin name, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
+-- Puts a twin's rows in the place of its table's, or of its key's entries. Sources is how many shards have had its rows.
+CREATE FUNCTION sluice.swap_twin(twin name, sources integer, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 DECLARE
   t sluice.twins;
 BEGIN
@@ -356,6 +291,9 @@ BEGIN
   SELECT * INTO STRICT t FROM sluice.twins WHERE name = twin;
   PERFORM pg_sluice.hold_twin(twin, true) WHERE t.key IS NULL;
   PERFORM pg_sluice.swap_files(coalesce(pg_sluice.entries(t.key)::regclass, t.relation), format('sluice.%I', twin)::regclass);
+  -- The table is locked by now.
+  PERFORM sluice.require_matching(t.key IS NOT NULL OR (t.copied = pg_sluice.last_place() OR sluice.own_shard() >= sources)
+    AND NOT EXISTS (SELECT FROM sluice.twin_changes c WHERE c.twin = t.name));
   PERFORM pg_sluice.stop_logging(t.relation);
 END $$;
 

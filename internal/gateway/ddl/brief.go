@@ -47,17 +47,24 @@ func (c *change) runParts(parts []txn.Statement) ([][]byte, error) {
 
 // take runs a step in a transaction that only concerns twins. Whether one has committed is no matter for the client.
 func (c *change) take(step twin.Step) (more bool, err error) {
-	for began := time.Now(); ; time.Sleep(shortestRest) {
-		patient := *c
-		patient.Options.LockTimeout = 0
-		err = patient.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role}, func(own *change) (err error) {
+	patient := *c
+	patient.Options.LockTimeout = 0
+	err = c.outlast(func() error {
+		return patient.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role}, func(own *change) (err error) {
 			more, err = step(own.runParts)
 			return err
 		})
-		if !isOutage(err) {
-			return more, err
+	})
+	return more, err
+}
+
+// outlast tries work again for as long as an outage makes it fail.
+func (c *change) outlast(work func() error) error {
+	for began := time.Now(); ; time.Sleep(shortestRest) {
+		if err := work(); !isOutage(err) {
+			return err
 		} else if time.Since(began) > outagePatience {
-			return false, sqlerr.New("55000", "the rows could not be moved for %s: %s", outagePatience, sqlerr.From(err).Message)
+			return sqlerr.New("55000", "the rows could not be moved for %s: %s", outagePatience, sqlerr.From(err).Message)
 		}
 	}
 }
@@ -180,6 +187,7 @@ func (c *change) briefly(options txn.Options, u users, prepare func() error, wor
 			return err
 		}
 		var began time.Time
+		tried := time.Now()
 		err := c.onBehalf(options, func(own *change) error {
 			statement := c.Statement
 			statement.Txn, statement.Options = own.Txn, own.Options
@@ -191,13 +199,15 @@ func (c *change) briefly(options txn.Options, u users, prepare func() error, wor
 			slog.Info("a change of placement has asked for its locks", "table", u.tables[0].QualifiedName(), "took", time.Since(began).Round(time.Millisecond), "error", err)
 		}
 		restart, restarts := errors.AsType[*attempt.RestartError](err)
+		// One that has used up its time has met an outage. A fenced id fails at once.
+		final := restarts && restart.Cause == attempt.Permanent && time.Since(tried) < options.RetryTimeout/2
 		switch {
 		case err == nil:
 			return nil
 		case errors.Is(err, errBehind), sqlerr.From(err).Code == "55P03":
 			served = time.Now()
 		case sqlerr.From(err).Code == sqlerr.CodeUnknown && options.ID.Session == 0:
-		case restarts && restart.Cause == attempt.Permanent, !restarts && sqlerr.From(err).Code != sqlerr.CodeOverloaded, time.Since(served) > outagePatience:
+		case final, !restarts && sqlerr.From(err).Code != sqlerr.CodeOverloaded, time.Since(served) > outagePatience:
 			return err
 		}
 		rest = min(max(2*rest, briefPatience), longestRest)

@@ -81,7 +81,7 @@ func (c *change) fillShard(cat *catalog.Catalog, key catalog.TableKey, shard int
 		err := c.onBehalf(txn.Options{Level: txn.ReadCommitted, Role: c.Options.Role, Settings: c.Options.Settings}, func(own *change) error {
 			own.shards = cat.Shards
 			checker := globalkey.Checker{Catalog: cat, Building: true, Run: own.runParts}
-			extent, err := checker.Fill(key, shard, page, page+fillPages)
+			extent, err := checker.Fill(key, c.Path, shard, page, page+fillPages)
 			if page == 0 {
 				began = extent
 			} else if err == nil && extent.File != began.File { // its rows have other places now

@@ -142,9 +142,7 @@ func (c *change) relabels(k catalog.TableKey) bool {
 
 // redefines reports whether the statement has changed a function from which a key's entries were computed.
 func (c *change) redefines(was, is *catalog.GlobalKey) bool {
-	return !slices.EqualFunc(c.before.KeyFunctions(was), c.after.KeyFunctions(is), func(a, b *catalog.Function) bool {
-		return a.OID == b.OID && a.Source == b.Source && a.Strict == b.Strict && slices.Equal(a.Clauses, b.Clauses)
-	})
+	return !slices.EqualFunc(c.before.KeyFunctions(was), c.after.KeyFunctions(is), (*catalog.Function).ComputesAs)
 }
 
 func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
@@ -154,7 +152,7 @@ func (c *change) buildKeys(r *catalog.Relation, keys []catalog.TableKey) error {
 		if err != nil {
 			return err
 		}
-		note, err := globalkey.NoteRows(k)
+		note, err := globalkey.NoteRows(k, c.Path)
 		if err != nil {
 			return err
 		}

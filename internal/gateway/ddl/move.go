@@ -33,7 +33,7 @@ func (c *change) move(r *catalog.Relation, holders []int) error {
 		return err
 	}
 	if r.Kind == catalog.Distributed {
-		if err := c.do(first, privileged("require_no_deferred_checks", table)); err != nil {
+		if err := c.do(first, privileged("require_no_deferred_checks", table, "false")); err != nil {
 			return err
 		}
 	}

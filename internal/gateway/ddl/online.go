@@ -54,7 +54,7 @@ func (c *change) placeOnline() error {
 	defer release()
 	var tables []uint32
 	for _, m := range moves {
-		if err := c.awaitScaffolds(owner, m.Table.OID); err != nil {
+		if err := c.outlast(func() error { return c.awaitScaffolds(owner, m.Table.OID) }); err != nil {
 			return err
 		}
 		tables = append(tables, m.Table.OID)
@@ -99,28 +99,68 @@ func (c *change) rehearse() (moves []*twin.Move, locked []*catalog.Relation, err
 	var tried *change
 	var forced bool
 	err = c.briefly(txn.Options{Level: txn.ReadCommitted}, users{}, nil, func(own *change) (err error) {
-		tried, own.stage = own, rehearsing
-		if err := own.runCode(c.SQL); !errors.Is(err, errRehearsed) {
-			return err
-		}
-		if !own.replaces {
-			return sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "a placement cannot be changed as part of a larger statement")
-		}
-		if moves, err = own.planMoves(); err == nil {
-			forced, err = own.isForced()
-		}
+		tried = own
+		moves, forced, err = own.tryPlacements()
 		return cmp.Or(err, errRehearsed)
 	})
 	if !errors.Is(err, errRehearsed) {
 		return nil, nil, err
 	}
-	c.before = tried.before
+	c.before, c.reviewed = tried.before, tried.before.Revision()
 	return moves, concerned(tried.before, tried.after), c.review(tried.before, tried.after, forced, c.askAside)
+}
+
+// tryPlacements has shard 0 run the statement, and learns the schema that would result. The caller must roll that back.
+func (c *change) tryPlacements() (moves []*twin.Move, forced bool, err error) {
+	c.stage = rehearsing
+	if err := c.runCode(c.SQL); err != nil && !errors.Is(err, errRehearsed) {
+		return nil, false, err
+	}
+	if !c.replaces {
+		return nil, false, sqlerr.Unsupported("Call it in a SELECT of its own, with constants or parameters as arguments.", "a placement cannot be changed as part of a larger statement")
+	}
+	if moves, err = c.planMoves(); err == nil {
+		forced, err = c.isForced()
+	}
+	return moves, forced, err
+}
+
+// reviewAgain covers the DDL that has come since the last review. The switch has the DDL lock, and as yet none on tables.
+func (c *change) reviewAgain(switching *change) error {
+	if switching.before.Revision() == c.reviewed {
+		return nil
+	}
+	const name = "sluice rehearsal"
+	if err := switching.Txn.Savepoint(name); err != nil {
+		return err
+	}
+	tried := *switching
+	moves, forced, err := tried.tryPlacements()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(switching.Txn.RollbackTo(name), switching.Txn.Release(name)); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(switching.moves, moves, (*twin.Move).Same) {
+		return errOvertaken()
+	}
+	tried.messages = nil
+	if err := tried.review(tried.before, tried.after, forced, tried.askAside); err != nil {
+		return err
+	}
+	c.messages, c.reviewed = tried.messages, switching.before.Revision()
+	return nil
 }
 
 func (c *change) fillTwins(moves []*twin.Move) error {
 	if err := c.makeTwins(moves); err != nil {
 		return err
+	}
+	for _, m := range moves {
+		if err := c.repeat(m.IndexEarly); err != nil {
+			return err
+		}
 	}
 	for _, m := range moves {
 		logMove(m, "copying rows")
@@ -139,6 +179,20 @@ func (c *change) fillTwins(moves []*twin.Move) error {
 		}
 		logMove(m, "catching up")
 	}
+	if err := c.catchUp(moves); err != nil {
+		return err
+	}
+	for _, m := range moves {
+		if err := c.repeat(m.Release); err != nil {
+			return err
+		}
+	}
+	for _, m := range moves {
+		logMove(m, "comparing rows")
+		if err := c.repeat(m.Verify); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -153,16 +207,21 @@ func (c *change) makeTwins(moves []*twin.Move) error {
 	for _, m := range moves {
 		makes, tables = append(makes, m.Make()), append(tables, m.From)
 	}
+	var made uint64
 	err := c.briefly(txn.Options{Level: txn.ReadCommitted}, users{}, nil, func(own *change) error {
+		made = c.reviewed
 		if err := own.lock(); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(moves, func(m *twin.Move) bool { return !m.Fits(own.before) }) {
 			return errOvertaken()
 		}
-		own.narrow = true
+		if own.narrow = true; own.before.Revision() == c.reviewed {
+			made = c.reviewed + 1 // twins need no review
+		}
 		return own.apply(single, makes, makes)
 	})
+	c.reviewed = made
 	for shard := 0; shard < c.before.Shards && err == nil; shard++ {
 		var starts []txn.Statement
 		for _, m := range moves {
@@ -200,10 +259,13 @@ func (c *change) catchUp(moves []*twin.Move) error {
 }
 
 func (c *change) switchOver(moves []*twin.Move, locked []*catalog.Relation) error {
-	warnings := c.messages
-	return c.briefly(c.concluding(), users{c.all(), locked, false}, func() error { return c.catchUp(moves) }, func(own *change) error {
+	var messages []byte
+	err := c.briefly(c.concluding(), users{c.all(), locked, false}, func() error { return c.catchUp(moves) }, func(own *change) error {
 		own.stage, own.moves = switching, moves
 		if err := own.lock(); err != nil { // only other DDL queues behind this
+			return err
+		}
+		if err := c.reviewAgain(own); err != nil {
 			return err
 		}
 		own.hurry()
@@ -214,9 +276,11 @@ func (c *change) switchOver(moves []*twin.Move, locked []*catalog.Relation) erro
 			return err
 		}
 		crashpoint.Reach("placement-switching")
-		c.messages, c.tag = append(slices.Clip(warnings), own.messages...), own.tag
+		messages, c.tag = own.messages, own.tag
 		return own.announceDDL()
 	})
+	c.messages = append(c.messages, messages...)
+	return err
 }
 
 // dropTwins clears up after a move. Until then, the writers of a table that has not moved log their changes.

@@ -24,6 +24,8 @@ type replacement struct {
 	stage    stage
 	// hurried is when the transaction began to ask for its tables' locks.
 	hurried time.Time
+	// reviewed is the revision of the schema that is known to work under the new placements.
+	reviewed uint64
 }
 
 type stage byte
@@ -54,7 +56,7 @@ func placedAlike(old, r *catalog.Relation) bool {
 func (c *change) planMoves() (moves []*twin.Move, err error) {
 	for _, r := range c.after.Relations() {
 		if old := c.before.RelationByOID(r.OID); old != nil && !r.Partitioned && !placedAlike(old, r) {
-			m, err := twin.Plan(old, c.after)
+			m, err := twin.Plan(old, c.after, c.Path)
 			if err != nil {
 				return nil, err
 			}
@@ -153,7 +155,7 @@ func (c *change) followLocked(m *twin.Move) error {
 func (c *change) fillLocked(m *twin.Move) error {
 	// This fails if the table has deferred checks or an open cursor.
 	if err := c.do(c.all(), sql("ALTER TABLE ONLY "+m.Table.QualifiedName()+" SET ACCESS METHOD heap"),
-		privileged("require_no_deferred_checks", m.Table.QualifiedName())); err != nil {
+		privileged("require_no_deferred_checks", m.Table.QualifiedName(), "true")); err != nil {
 		return err
 	}
 	if err := c.seeAllRows(m.Table, c.all()); err != nil {
@@ -162,11 +164,16 @@ func (c *change) fillLocked(m *twin.Move) error {
 	if err := c.do(c.all(), m.Make()); err != nil {
 		return err
 	}
-	_, err := m.Copy(c.sendTidily, func() bool { return true })
-	for more := true; more && err == nil; {
-		more, err = m.Index(c.sendTidily)
+	copyAll := func(run twin.Run) (bool, error) { return m.Copy(run, func() bool { return true }) }
+	for _, step := range []twin.Step{m.IndexEarly, copyAll, m.Index, m.Verify} {
+		for more := true; more; {
+			var err error
+			if more, err = step(c.sendTidily); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 func (c *change) sendTidily(parts []txn.Statement) ([][]byte, error) {

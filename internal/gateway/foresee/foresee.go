@@ -31,7 +31,7 @@ func Losses(ctx context.Context, one, two *catalog.Catalog, ask Ask) ([]catalog.
 			losses = append(losses, catalog.Hazard{Reason: "the " + f.Refusal().Message, Hint: f.Refusal().Hint})
 			continue
 		}
-		for _, sql := range f.FixedCalls() {
+		for _, sql := range statementsOf(f) {
 			refusal, err := lost(ctx, one, two, describers.ofFunction(f.OID), sql)
 			if err != nil {
 				return nil, err
@@ -66,7 +66,9 @@ func List(losses []catalog.Hazard) string {
 	return list.String()
 }
 
-func isCallable(f *catalog.Function) bool { return f.Reach != catalog.Unknown || f.ChangesSchema }
+func isCallable(f *catalog.Function) bool {
+	return f.Reach != catalog.Unknown || f.ChangesSchema || f.RunsAsQuery()
+}
 
 // lost returns the refusal that a statement gets under two, if it gets none under one.
 func lost(ctx context.Context, one, two *catalog.Catalog, d plan.Describer, sql string) (*sqlerr.Error, error) {

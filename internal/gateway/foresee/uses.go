@@ -30,6 +30,18 @@ func usesOf(cat *catalog.Catalog, r *catalog.Relation) []use {
 	return nil
 }
 
+// statementsOf returns those that the gateway plans for a function. It plans a parsed body as part of the call.
+func statementsOf(f *catalog.Function) []string {
+	if !f.RunsAsQuery() {
+		return f.FixedCalls()
+	}
+	args := make([]string, len(f.Arguments))
+	for i, a := range f.Arguments {
+		args[i] = fmt.Sprintf("$%d::%s", i+1, a.TypeName)
+	}
+	return []string{fmt.Sprintf("SELECT %s.%s(%s)", sqltext.Quote(f.Schema), sqltext.Quote(f.Name), strings.Join(args, ", "))}
+}
+
 func defaultsRunCode(cat *catalog.Catalog, r *catalog.Relation) bool {
 	return slices.ContainsFunc(r.Columns, func(c catalog.Column) bool {
 		u := cat.Analyze(c.Default)

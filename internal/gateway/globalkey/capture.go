@@ -119,11 +119,11 @@ func NewEntry(value, ranges []byte, owner uint64) (hash uint64, row []byte) {
 }
 
 // NoteRows returns the statement that notes a key's values in all the rows that a shard has.
-func NoteRows(k catalog.TableKey) (shardwire.Statement, error) {
+func NoteRows(k catalog.TableKey, path catalog.Path) (shardwire.Statement, error) {
 	row, err := captureOf(k, "stored")
 	query := fmt.Sprintf("SELECT (ARRAY[%s, %s, %s] || %s)::text FROM ONLY %s stored WHERE %[1]s IS NOT NULL",
 		row.value, row.shardKey, row.shown, row.ranges, k.Table.QualifiedName())
-	return catalog.Privileged("note_rows", k.Table.QualifiedName(), k.ID, "1", query), err
+	return catalog.Privileged("note_rows", k.Table.QualifiedName(), k.ID, "1", k.Table.UnderCodePath(query, path)), err
 }
 
 // capture is the SQL for what a note says of a row.

@@ -21,7 +21,7 @@ type Extent struct {
 }
 
 // Fill makes the entries for the rows in some pages, which it locks.
-func (c *Checker) Fill(k catalog.TableKey, shard int, first, beyond int64) (Extent, error) {
+func (c *Checker) Fill(k catalog.TableKey, path catalog.Path, shard int, first, beyond int64) (Extent, error) {
 	row, err := captureOf(k, "stored")
 	if err != nil {
 		return Extent{}, err
@@ -29,7 +29,7 @@ func (c *Checker) Fill(k catalog.TableKey, shard int, first, beyond int64) (Exte
 	query := fmt.Sprintf(`SELECT ARRAY(SELECT ARRAY[%s, %s, %s]::text FROM ONLY %s stored
 		WHERE ctid >= '(%d,0)'::tid AND ctid < '(%d,0)'::tid AND %[1]s IS NOT NULL FOR SHARE)`,
 		row.value, row.shardKey, row.shown, k.Table.QualifiedName(), first, beyond)
-	answers, err := c.Run([]txn.Statement{call(shard, "note_pages", k.Table.QualifiedName(), k.ID, query)})
+	answers, err := c.Run([]txn.Statement{call(shard, "note_pages", k.Table.QualifiedName(), k.ID, k.Table.UnderCodePath(query, path))})
 	if err != nil {
 		return Extent{}, withoutContext(err)
 	}

@@ -16,12 +16,14 @@ type brake struct {
 	delay int
 	// backlog is the length of the logs at the last look.
 	backlog int64
+	// used says that shards may have a delay. It stays set, since the commit of a Release may fail.
+	used bool
 }
 
 // note takes the length of the logs.
 func (b *brake) note(backlog int64) {
 	if b.backlog > 0 && backlog >= b.backlog {
-		b.delay = min(max(2*b.delay, leastDelay), mostDelay)
+		b.delay, b.used = min(max(2*b.delay, leastDelay), mostDelay), true
 	}
 	b.backlog = backlog
 }
@@ -41,12 +43,9 @@ func (m *Move) Brake(run Run) (more bool, err error) {
 
 // Release is the Step for one that has caught up, and may now have to wait for long.
 func (m *Move) Release(run Run) (more bool, err error) {
-	if m.brake.delay > 0 {
-		was := m.brake
-		m.brake = brake{}
-		if _, err = m.delayWriters(run); err != nil {
-			m.brake = was
-		}
+	if m.brake.used {
+		m.brake = brake{used: true}
+		_, err = m.delayWriters(run)
 	}
 	return false, err
 }

@@ -4,7 +4,7 @@
 //     From then on, hidden triggers log the table's changes.
 //  2. Each shard's rows are copied to the twins in the order of their places, a piece at a time. A piece's snapshot
 //     also clears the log of what it shows in those places. The twins are then indexed.
-//  3. The logs are applied until little is left.
+//  3. The logs are applied until little is left. The twins must then hold what the table does, apart from its log.
 //  4. The transaction that changes the placement locks the table, applies the rest, and swaps the files.
 //
 // A twin is a multiset of rows. Whatever a log removes from a place, that place has added before. So neither shards
@@ -13,7 +13,7 @@
 // How far a move has got is stored on the shards, by the transaction that gets it there. So after a failure, or a commit
 // whose outcome is unknown, the same Step is simply taken again.
 //
-// The shards' part is catalog/sql/5_twins.sql, and package ddl has the transactions. This package does no I/O of its own.
+// The shards' part is in catalog/sql/5_twins.sql and 5_twin_rows.sql, and package ddl has the transactions. This package does no I/O of its own.
 package twin
 
 import (
@@ -44,13 +44,17 @@ type Move struct {
 	// spelling is SQL for the text of a row called stored. Line is the same with further fields
 	// in front: the canonical text of its new shard key, and each key's globalkey.EntryFields.
 	spelling, line string
-	brake          brake
+	// path is the client's search path, and functions are those from which the keys' entries are computed.
+	path      string
+	functions []*catalog.Function
+	brake     brake
+	balance   *balance
 }
 
 // Plan returns the move of a table that a later catalog places differently.
-func Plan(old *catalog.Relation, after *catalog.Catalog) (*Move, error) {
+func Plan(old *catalog.Relation, after *catalog.Catalog, path catalog.Path) (*Move, error) {
 	r := after.RelationByOID(old.OID)
-	m := &Move{Table: r, From: old, sources: 1, shards: after.Shards, ranges: after.Ranges, twins: []string{fmt.Sprintf("twin_%016x", rand.Uint64())}}
+	m := &Move{Table: r, From: old, sources: 1, shards: after.Shards, ranges: after.Ranges, path: path.Setting(), twins: []string{fmt.Sprintf("twin_%016x", rand.Uint64())}}
 	if old.Kind == catalog.Distributed {
 		m.sources = m.shards
 	}
@@ -68,6 +72,7 @@ func Plan(old *catalog.Relation, after *catalog.Catalog) (*Move, error) {
 			return nil, err
 		}
 		front, m.keys, m.twins = append(front, value, ranges), append(m.keys, k), append(m.twins, m.keyTwin(k.ID))
+		m.functions = append(m.functions, after.KeyFunctions(k.GlobalKey)...)
 	}
 	var values []string
 	for _, c := range r.Columns {
@@ -97,7 +102,7 @@ func (m *Move) Fits(cat *catalog.Catalog) bool {
 // Same reports whether two moves fill their twins alike.
 func (m *Move) Same(other *Move) bool {
 	return m.Table.OID == other.Table.OID && m.Table.Kind == other.Table.Kind && m.sources == other.sources && m.shards == other.shards && m.line == other.line &&
-		slices.EqualFunc(m.keys, other.keys, func(a, b catalog.TableKey) bool { return a.ID == b.ID })
+		slices.EqualFunc(m.keys, other.keys, func(a, b catalog.TableKey) bool { return a.ID == b.ID }) && slices.EqualFunc(m.functions, other.functions, (*catalog.Function).ComputesAs)
 }
 
 // Make returns the statement that makes the twins on a shard.
@@ -119,11 +124,13 @@ func (m *Move) StartLog(shard int) []txn.Statement {
 }
 
 // SwapRows returns the statement that gives the table its twin's files.
-func (m *Move) SwapRows() shardwire.Statement { return catalog.Privileged("swap_twin", m.twins[0]) }
+func (m *Move) SwapRows() shardwire.Statement { return m.swap(m.twins[0]) }
 
 // SwapEntries does so for a key, once that has its table of entries.
-func (m *Move) SwapEntries(id string) shardwire.Statement {
-	return catalog.Privileged("swap_twin", m.keyTwin(id))
+func (m *Move) SwapEntries(id string) shardwire.Statement { return m.swap(m.keyTwin(id)) }
+
+func (m *Move) swap(twin string) shardwire.Statement {
+	return catalog.Privileged("swap_twin", twin, fmt.Sprint(m.sources))
 }
 
 // Drop returns the statement that drops a table's twins and stops its log, whichever move has made them.

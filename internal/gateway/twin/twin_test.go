@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 )
 
 // printed is a field as PostgreSQL's record_out gives it.
@@ -99,4 +101,19 @@ func TestTheBrakeLetsAMoveCatchUp(t *testing.T) {
 			t.Fatal("writers were slowed down for nothing")
 		}
 	})
+}
+
+// A step is taken again if its commit fails.
+func TestAReleaseIsSentAgain(t *testing.T) {
+	m, sent := &Move{sources: 1, twins: []string{"twin"}}, 0
+	m.brake.note(1)
+	m.brake.note(2)
+	for range 2 {
+		if _, err := m.Release(func([]txn.Statement) ([][]byte, error) { sent++; return nil, nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sent != 2 || m.brake.delay != 0 {
+		t.Fatalf("the delay %d was sent %d times", m.brake.delay, sent)
+	}
 }

@@ -25,7 +25,7 @@ func Calls(sql string) bool { return beginsWith(sql, "select", "call", "do") }
 
 // FillsTwin reports whether one of Sluice's own calls stores the second copy of a table that changes its placement.
 func FillsTwin(sql string) bool {
-	return strings.HasPrefix(sql, "SELECT * FROM sluice.write_twin(") || strings.HasPrefix(sql, "SELECT * FROM sluice.index_twin(")
+	return strings.Contains(sql, " sluice.write_twin") || strings.Contains(sql, " sluice.index_twin(")
 }
 
 // Deletes reports whether a statement's only purpose is to remove rows.
