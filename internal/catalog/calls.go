@@ -382,8 +382,8 @@ func (f *Function) restart(underived *Function) {
 }
 
 // Cues are the writes at whose rows a table's hidden triggers wait for their turn, before and after the rows are written.
-// Turn has those that queue a turn for their deferred triggers and checks.
-type Cues struct{ Before, After, Turn Write }
+// Turn has those that queue a turn for their deferred triggers and checks, and Statement those whose statement triggers ask to act.
+type Cues struct{ Before, After, Turn, Statement Write }
 
 // CallsRowByRow reports whether any of these tables has a trigger that calls, and that must fire in the order of its rows.
 func (c *Catalog) CallsRowByRow(tables []uint32) bool {
@@ -415,7 +415,7 @@ func (c *Catalog) WantedCues(r *Relation) Cues {
 		all := c.partitionCues(root)
 		cues = Cues{Before: cues.Before | all.Before&Insert, After: cues.After | all.After&Insert}
 	}
-	cues.Turn = c.turns()[r.OID]
+	cues.Turn, cues.Statement = c.turns()[r.OID], c.askingWrites(r)
 	return cues
 }
 

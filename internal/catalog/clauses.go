@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
@@ -21,7 +22,9 @@ func (c *Catalog) markUnderClauses() (changed bool) {
 			changed, f.Folds = changed || !f.Folds, true
 		}
 	}
-	for f := range c.runUnder("search_path") {
+	byPath := c.runUnder("search_path")
+	maps.Copy(byPath, c.runAsOthers())
+	for f := range byPath {
 		if c.compilesByPath(f) {
 			changed, f.Traces = changed || !f.Traces, true
 		}
@@ -31,16 +34,28 @@ func (c *Catalog) markUnderClauses() (changed bool) {
 
 // runUnder returns the functions that may get a setting from one that sets them off.
 func (c *Catalog) runUnder(setting string) map[*Function]bool {
-	var callers []*Function
-	for _, f := range c.functions {
-		if f.whole != nil && (slices.Contains(f.Clauses, setting) || slices.ContainsFunc(f.whole.Sets, func(s Setting) bool { return s.Name == setting })) {
-			callers = append(callers, f)
-		}
-	}
+	return c.runFrom(func(f *Function) bool { return f.sets(setting) }, func(f *Function) bool { return slices.Contains(f.Clauses, setting) })
+}
+
+// runAsOthers returns those whose search path may mean other schemas under the role that one gives them, by "$user" or by its rights.
+func (c *Catalog) runAsOthers() map[*Function]bool {
+	hasRole := func(f *Function) bool { return f.Definer || f.RoleClause }
+	reached := c.runFrom(func(f *Function) bool { return hasRole(f) || f.sets("role") }, hasRole)
+	maps.DeleteFunc(reached, func(f *Function, _ bool) bool { return slices.Contains(f.Clauses, "search_path") && !f.UserClause })
+	return reached
+}
+
+func (f *Function) sets(setting string) bool {
+	return slices.Contains(f.Clauses, setting) || slices.ContainsFunc(f.whole.Sets, func(s Setting) bool { return s.Name == setting })
+}
+
+// runFrom returns the functions that may be set off by one that gives them something, unless they have their own.
+func (c *Catalog) runFrom(gives, hasOwn func(*Function) bool) map[*Function]bool {
+	callers := slices.DeleteFunc(slices.Clone(c.functions), func(f *Function) bool { return f.whole == nil || !gives(f) })
 	reached := map[*Function]bool{}
 	for ; len(callers) > 0; callers = callers[1:] {
 		for _, f := range c.mayRun(callers[0]) {
-			if f != nil && f.whole != nil && !reached[f] && !slices.Contains(f.Clauses, setting) {
+			if f != nil && f.whole != nil && !reached[f] && !hasOwn(f) {
 				reached[f], callers = true, append(callers, f)
 			}
 		}
@@ -71,7 +86,7 @@ func (c *Catalog) mayRun(f *Function) []*Function {
 	return all
 }
 
-// compilesByPath reports whether f declares a variable by a name that several schemas have.
+// compilesByPath reports whether f declares a variable by a name that several schemas have, or with a collation that they may have.
 func (c *Catalog) compilesByPath(f *Function) bool {
 	for _, declarations := range f.whole.Variables {
 		for _, declared := range declarations {
@@ -81,5 +96,5 @@ func (c *Catalog) compilesByPath(f *Function) bool {
 			}
 		}
 	}
-	return false
+	return f.whole.SearchesCollation
 }

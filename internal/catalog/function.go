@@ -73,6 +73,8 @@ type Function struct {
 	Definer bool
 	// RoleClause says that it has one for the role, and StringsClause one that may turn standard_conforming_strings off.
 	RoleClause, StringsClause bool
+	// UserClause says that it has one for a search path with "$user".
+	UserClause bool
 	// Defaults is how many of the last Arguments have a default.
 	Defaults            int
 	Procedure, Variadic bool

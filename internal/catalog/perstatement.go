@@ -15,6 +15,16 @@ func (r *Relation) asksToAct(t Trigger) bool {
 	return !t.Row && (r.Kind == Distributed || r.Kind == Plain && t.Transition)
 }
 
+// askingWrites returns those at which some trigger of a table does.
+func (c *Catalog) askingWrites(r *Relation) (kinds Write) {
+	for _, t := range r.Triggers {
+		if f := c.functionByOID[t.Function]; f != nil && f.Calls && r.asksToAct(t) {
+			kinds |= t.On &^ Truncate
+		}
+	}
+	return kinds
+}
+
 // hasTrigger reports whether f is the function of a trigger that passes a test.
 func (c *Catalog) hasTrigger(f *Function, test func(*Relation, Trigger) bool) bool {
 	return slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool {

@@ -39,6 +39,9 @@ func (s *Statement) MayCall() bool { return s.Nesting != nil && s.Nesting.MayCal
 // Resumes reports whether s is the rest of a statement that has called.
 func (s *Statement) Resumes() bool { return s.Nesting != nil && len(s.Nesting.Reply) > 0 }
 
+// Resumes reports whether r is that alone.
+func (r *Request) Resumes() bool { return len(r.Statements) > 0 && r.Statements[0].Resumes() }
+
 func appendNesting(b []byte, n *Nesting, texts *link.Texts) []byte {
 	if n == nil {
 		return appendNumbers(b, 0)
@@ -78,7 +81,7 @@ const (
 	CueAfter  Cue = "AFTER"
 	// CueCopy is at the start of a reference table's trigger that calls.
 	CueCopy Cue = "COPY"
-	// CueStatement is at the start of a statement-level trigger. A Reply's Passes is 1 if it is to act, and else 0.
+	// CueStatement is at the start of a statement-level trigger. If it is to act, a Reply's SQL is the secret that its calls must carry.
 	CueStatement Cue = "STATEMENT"
 	// CueExchange is between two steps of one statement. The rows and the tag that come with it are those of the first.
 	// A Reply's Passes is 0 if what follows needs cues. That is the next step if it has Inputs, and else the statement's end.

@@ -36,6 +36,34 @@ func TestASetClauseReachesNoOtherSession(t *testing.T) {
 	}
 }
 
+// "$user" is the function's owner, and a variable keeps its collation as it keeps its type.
+func TestAnOwnersSchemaAndACollationReachNoOtherSession(t *testing.T) {
+	s := openBank(t, cluster)
+	defer s.Run("DROP SCHEMA german, swedish, %s CASCADE", schemaOf(t))
+	s.RunEach("SET check_function_bodies = off", "GRANT USAGE ON SCHEMA "+schemaOf(t)+" TO PUBLIC",
+		"CREATE FUNCTION priced(given numeric) RETURNS text LANGUAGE plpgsql AS 'DECLARE item wares; BEGIN item.price := given; RETURN item.price; END'",
+		`CREATE FUNCTION priced_by_user(given numeric) RETURNS text LANGUAGE plpgsql SET search_path = "$user" AS 'DECLARE item wares; BEGIN item.price := given; RETURN item.price; END'`,
+		"CREATE FUNCTION precedes(a text, b text) RETURNS boolean LANGUAGE plpgsql AS 'DECLARE own text COLLATE names := a; BEGIN RETURN own < b; END'")
+	for scale, tenant := range []string{"german", "swedish"} {
+		s.Run("CREATE ROLE %s; GRANT %[1]s TO CURRENT_USER; CREATE SCHEMA %[1]s AUTHORIZATION %[1]s", tenant)
+		s.Run(`SET ROLE %s; CREATE TABLE %[1]s.wares (price numeric(10, %d)); CREATE COLLATION %[1]s.names (provider = icu, locale = '%[3]s');
+			CREATE FUNCTION %[1]s.quote(numeric) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT priced($1)';
+			CREATE FUNCTION %[1]s.quote_by_user(numeric) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT priced_by_user($1)';
+			CREATE FUNCTION %[1]s.is_first(text, text) RETURNS boolean LANGUAGE sql SET search_path = %[1]s, %[4]s AS 'SELECT precedes($1, $2)'; RESET ROLE`,
+			tenant, scale, []string{"de", "sv"}[scale], schemaOf(t))
+	}
+	for range 2 {
+		for _, c := range [][2]string{
+			{"9", "german.quote(9.21)"}, {"9.2", "swedish.quote(9.21)"}, {"9", "german.quote_by_user(9.21)"}, {"9.2", "swedish.quote_by_user(9.21)"},
+			{"t", "german.is_first('ä', 'z')"}, {"f", "swedish.is_first('ä', 'z')"},
+		} {
+			other := cluster.Session(t, 0)
+			other.Run(`SET search_path = "$user", %s`, schemaOf(t))
+			other.Want(c[0], "SELECT DISTINCT %s FROM accounts", c[1])
+		}
+	}
+}
+
 func TestATriggersTableIsKnownOnOtherShards(t *testing.T) {
 	s := openBank(t, cluster)
 	// A long text takes an id on shard 0 alone.

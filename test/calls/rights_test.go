@@ -71,7 +71,7 @@ func TestTheMachineryOfCallsIsClosed(t *testing.T) {
 		"SELECT pg_sluice.call('sluice', 'TABLE accounts', 'rows', false, NULL, '{}')", "SELECT pg_sluice.set_state('{}')", "SELECT pg_sluice.tell('end', NULL)",
 		"SELECT " + stepper("sluice") + "('sluice', 'TABLE accounts', NULL, 'text', '{}', '', 99)", "ALTER FUNCTION " + stepper(role) + " SECURITY INVOKER",
 		"SELECT sluice.allow_calls(false, 0, '')", "SELECT sluice.end_calls('')", "SELECT sluice.shelve_key_notes(1, false, '')",
-		"SELECT sluice.set_cues('legs', 0, 0, 0, '')", "SELECT sluice.attend()", "SET session_preload_libraries = '{}'",
+		"SELECT sluice.set_cues('legs', 0, 0, 0, 0, '')", "SELECT sluice.attend('')", "SET session_preload_libraries = '{}'",
 	} {
 		if _, err := clerk.Try(sql); testcluster.SQLState(err) != "42501" && testcluster.SQLState(err) != "0A000" {
 			t.Errorf("%s: %v", sql, err)

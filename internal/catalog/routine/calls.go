@@ -58,6 +58,8 @@ type Calling struct {
 	OnCopies bool
 	// PerStatement says that it is a statement-level trigger, which must act on only one of its statement's shards.
 	PerStatement bool
+	// firing is then the variable with the value of FiringSetting.
+	firing string
 	// Settings are those, besides the search path, that may not be the session's when it calls.
 	Settings []string
 	// fixed, unless nil, has names and values in turn, which stand in for all those.
@@ -90,21 +92,27 @@ func (l *Layout) Without(sites map[int]Bound, further string) *Code {
 	return l.variant(applied(l.code.body, edits), further)
 }
 
-// askToAct uses catalog/sql/6_statement_triggers.sql.
-const askToAct = "IF pg_catalog.texteq(tg_level, 'STATEMENT') THEN DECLARE sluice_rows pg_catalog.json; BEGIN " +
-	"EXECUTE sluice.transition_query(tg_relid, tg_name) INTO sluice_rows; " +
-	"IF sluice.acts_elsewhere(tg_relid, tg_name, tg_op, sluice_rows) THEN RETURN NULL; END IF; END; END IF; "
+// FiringSetting stands among the settings of a statement trigger's calls, with the secret of its firing.
+const FiringSetting = "sluice.firing"
+
+// askToAct uses catalog/sql/6_statement_triggers.sql. It sets the variable that has that secret.
+func (l *Layout) askToAct(how *Calling) string {
+	return fmt.Sprintf("IF pg_catalog.texteq(tg_level, 'STATEMENT') THEN DECLARE sluice_rows pg_catalog.json; BEGIN "+
+		"EXECUTE sluice.transition_query(tg_relid, tg_name) INTO sluice_rows; %s := sluice.begin_firing(tg_relid, tg_name, tg_op, sluice_rows); "+
+		"IF %[1]s IS NULL THEN RETURN NULL; END IF; END; END IF; ", how.firing)
+}
 
 // With returns the code with its calls. Each line keeps its number.
 func (l *Layout) With(how Calling) *Code {
 	var edits []edit
-	first := "IF sluice.await_turn() THEN END IF; "
+	opening, first := "BEGIN ", "IF sluice.await_turn() THEN END IF; "
 	if len(how.Announced) > 0 {
 		list := sqltext.Literal("{" + strings.Join(how.Announced, ",") + "}")
 		first += "IF pg_catalog.set_config('sluice.carried', " + list + ", true) IS NULL THEN END IF; "
 	}
 	if how.PerStatement {
-		first = askToAct + first
+		how.firing = l.code.unusedName("firing")
+		opening, first = "DECLARE "+how.firing+" pg_catalog.text := ''; BEGIN ", l.askToAct(&how)+first
 	}
 	if how.OnCopies {
 		first = "IF sluice.is_further_copy(tg_relid) THEN RETURN NULL; END IF; " + first
@@ -113,9 +121,9 @@ func (l *Layout) With(how Calling) *Code {
 		edits = append(edits, edit{0, 0, "SELECT sluice.await_turn(); "})
 	} else if how.AtHome != "" {
 		first += "IF " + how.AtHome + " THEN " + l.code.body[l.whole.start:l.whole.end] + "; ELSE "
-		edits = append(edits, edit{l.whole.start, l.whole.start, "BEGIN " + first}, edit{l.whole.end, l.whole.end, "; END IF; END"})
+		edits = append(edits, edit{l.whole.start, l.whole.start, opening + first}, edit{l.whole.end, l.whole.end, "; END IF; END"})
 	} else {
-		edits = append(edits, edit{l.whole.start, l.whole.start, "BEGIN " + first}, edit{l.whole.end, l.whole.end, "; END"})
+		edits = append(edits, edit{l.whole.start, l.whole.start, opening + first}, edit{l.whole.end, l.whole.end, "; END"})
 	}
 	for _, b := range l.blocks {
 		edits = append(edits, edit{b.at, b.at, fmt.Sprintf(" IF sluice.enter_block(%d) THEN END IF; ", b.depth)})
@@ -234,6 +242,9 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 			constants = append(constants, sqltext.Literal(text))
 		}
 		settings = "ARRAY[" + strings.Join(constants, ", ") + "]"
+	}
+	if how.firing != "" {
+		settings = fmt.Sprintf("pg_catalog.array_cat(%s, ARRAY['%s', %s])", settings, FiringSetting, how.firing)
 	}
 	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s", statement, want, how.Steady, values, bound.declarations(want), settings)
 }

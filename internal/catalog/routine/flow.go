@@ -205,6 +205,9 @@ func (r flowReader) declaration(i, end int) {
 		first++
 	}
 	declared := r.typeOf(first, min(value, r.find(first, "collate", "not", ";")))
+	if collate := r.find(first, "collate", ";"); collate < value && !r.is(collate+2, ".") {
+		r.SearchesCollation = r.SearchesCollation || !slices.Contains([]string{"C", "POSIX", "default"}, r.at(collate+1).Text)
+	}
 	r.declare(name, declared)
 	r.expression(Flow{Kind: Default, Targets: []Target{{Path: []string{name}, Declaration: &declared}}}, i, value+1, end)
 }

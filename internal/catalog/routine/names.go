@@ -16,6 +16,8 @@ type Values struct {
 	// Declared has the types of all variables of each name. CursorArguments names those that belong to cursors.
 	Declared        map[string][]TypeRef
 	CursorArguments []string
+	// SearchesCollation says that a declaration names a collation which the search path decides.
+	SearchesCollation bool
 	// OpensBlindly says that some cursor may get an argument that is not among the Flows.
 	OpensBlindly bool
 	// Casts include the calls with one argument, which may be casts.

@@ -230,9 +230,10 @@ DECLARE
   suspended CONSTANT oid[] := ARRAY(SELECT trigger FROM sluice.suspended WHERE relation = target);
 BEGIN
   RETURN jsonb_build_object(
-    'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
-        tgtype & 60 | CASE WHEN tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
-      FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
+    'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 1 = 0 THEN 'Statement' WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
+        tgtype & 60 | CASE WHEN tgtype & 1 = 1 AND tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
+      FROM pg_trigger WHERE tgrelid = target AND tgfoid IN ('pg_sluice.cue'::regproc, 'pg_sluice.bracket'::regproc)
+        AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
     'Triggers', pg_sluice.list_triggers(target, '{}'), 'Awake', CASE WHEN suspended <> '{}' THEN pg_sluice.list_triggers(target, suspended) END,
     'Published', (SELECT true FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.capture_truncate'::regproc LIMIT 1));
 END $$;
@@ -296,6 +297,7 @@ BEGIN
     'Clauses', (SELECT array_agg(lower(split_part(setting, '=', 1))) FROM unnest(proconfig) AS c (setting)),
     'Configures', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE split_part(setting, '=', 1) LIKE '%.%' LIMIT 1),
     'StringsClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE setting ~* '^standard_conforming_strings=(?!(on|true)$)' LIMIT 1),
+    'UserClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE setting LIKE 'search_path=%$user%' LIMIT 1),
     'RoleClause', (SELECT true FROM unnest(proconfig) AS c (setting) WHERE lower(split_part(setting, '=', 1)) IN ('role', 'session_authorization') LIMIT 1),
     'Owner', proowner::bigint, 'Definer', nullif(prosecdef, false), 'Defaults', pronargdefaults, 'Variadic', provariadic <> 0,
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),

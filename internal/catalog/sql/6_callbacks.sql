@@ -25,19 +25,41 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   12    1 once it is to meet the other copies of a reference table at each trigger that calls
 --   13    its shardwire.Posting
 --   14    how many rows have come to their AFTER triggers, if it posts by row
+--   15    how many lines of PG_CONTEXT lie outside it, if it is a step
+--   16    how many lines its text has, likewise
+--   17    the table whose statement triggers are firing, or zero
 CREATE FUNCTION pg_sluice.state() RETURNS bigint[] LANGUAGE sql
   RETURN CASE WHEN sluice.backend_setting('session_preload_libraries', false) ^@ '{' THEN sluice.backend_setting('session_preload_libraries', false)::bigint[] END;
 
 CREATE FUNCTION pg_sluice.set_state(state bigint[]) RETURNS text LANGUAGE sql RETURN set_config('session_preload_libraries', state::text, true);
 
-CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean, posting integer) RETURNS text LANGUAGE sql
+CREATE FUNCTION pg_sluice.begin_statement(depth integer, cued boolean, posting integer, outside integer, lines integer) RETURNS text LANGUAGE sql
   RETURN pg_sluice.set_state(ARRAY[depth, 0, 0, sluice.backend_trigger_depth(), cued::integer - 1, cued::integer - 1, 0, cued::integer,
-    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0, 0, posting, 0]);
+    sluice.backend_setting('max_parallel_workers_per_gather', false)::integer, 0, 0, 0, posting, 0, outside, lines, 0]);
+
+CREATE FUNCTION pg_sluice.count_lines(written text) RETURNS integer LANGUAGE sql IMMUTABLE RETURN octet_length(written) - octet_length(replace(written, chr(10), '')) + 1;
+
+-- The lines of a PG_CONTEXT that lie within the running statement. They are counted, since a step's own text can look like any frame.
+-- That text follows them unless the step is read through a cursor.
+CREATE FUNCTION sluice.within_statement(stack text) RETURNS text[] LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state CONSTANT bigint[] := pg_sluice.state();
+  lines CONSTANT text[] := string_to_array(stack, chr(10));
+  last CONSTANT integer := cardinality(lines) - coalesce(state[15], 0);
+BEGIN
+  RETURN lines[:last - CASE WHEN lines[last + 1] LIKE '% at EXECUTE' THEN state[16] ELSE 0 END];
+END $$;
+
+-- How many of those lines are the frames of users' functions.
+CREATE FUNCTION pg_sluice.count_functions(lines text[]) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT count(*) FROM unnest(lines) line WHERE line ~ '^(SQL function |PL/pgSQL function (?!((pg_)?sluice|"(pg_)?sluice")[.]))');
+END $$;
 
 -- No call can be made in a parallel query, and a function that has been given calls keeps its user's PARALLEL SAFE.
 CREATE FUNCTION sluice.allow_calls(cued boolean, posting integer, token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued, posting) || set_config('max_parallel_workers_per_gather', '0', true) END;
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN pg_sluice.begin_statement(0, cued, posting, 0, 0) || set_config('max_parallel_workers_per_gather', '0', true) END;
 END $$;
 
 -- The node knows that a notice is this function's by its context. It returns the ticket under which the next order comes.
@@ -178,18 +200,23 @@ DECLARE
   names text[];
   role CONSTANT name := given ->> 'Role';
   told CONSTANT text := sluice.backend_setting('backtrace_functions', false);
-  unused text := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean, (given -> 'Posting')::integer)
-    || set_config('backtrace_functions', concat_ws(',', pg_sluice.put_text_aside(given ->> 'Told'), encode(convert_to(role, 'UTF8'), 'hex'),
+  unused text := set_config('backtrace_functions', concat_ws(',', pg_sluice.put_text_aside(given ->> 'Told'), encode(convert_to(role, 'UTF8'), 'hex'),
       greatest(0, (given -> 'Triggers')::integer - sluice.backend_trigger_depth())), true);
   relocates CONSTANT boolean := strpos(given ->> 'SQL', :RELOCATION_MARK) > 0;
+  statement text;
+  stack text;
   result json;
 BEGIN
   unused := CASE WHEN relocates THEN set_config('sluice.relocating', 'on', true) END;
   FOR i IN 1 .. cardinality(types) LOOP
     names[i] := format_type(types[i], -1);
   END LOOP;
+  statement := format(given ->> 'SQL', VARIADIC names);
+  GET DIAGNOSTICS stack = PG_CONTEXT; -- the stepper adds two lines
+  unused := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean, (given -> 'Posting')::integer,
+    pg_sluice.count_lines(stack) + 2, pg_sluice.count_lines(statement));
   EXECUTE 'SELECT pg_sluice.step_as_' || to_regrole(quote_ident(role))::oid || '($1, $2, $3, $4, $5, $6, $7)' INTO result
-    USING role, format(given ->> 'SQL', VARIADIC names), decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
+    USING role, statement, decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
       (given -> 'Room')::bigint;
   unused := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
   unused := set_config('backtrace_functions', told, true) || CASE WHEN relocates THEN set_config('sluice.relocating', '', true) END;
@@ -237,10 +264,10 @@ BEGIN
   END LOOP;
 END $$;
 
--- Runs steps on a backend that is not waiting. Only the node can have any for it.
-CREATE FUNCTION sluice.attend() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $$
+-- Runs steps on a backend that is not waiting.
+CREATE FUNCTION sluice.attend(token bytea) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET max_parallel_workers_per_gather = 0 AS $$
 BEGIN
-  RETURN (pg_sluice.serve('ready', NULL) ->> 'Kind') || pg_sluice.set_state('{}');
+  RETURN CASE WHEN sluice.authorize(token) IS NOT NULL THEN (pg_sluice.serve('ready', NULL) ->> 'Kind') || pg_sluice.set_state('{}') END;
 END $$;
 
 -- Waits for the gateway, and then goes on with the given state.
@@ -455,7 +482,7 @@ BEGIN
     RETURN false;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  state[3] := least(nullif(state[3], 0), greatest(1, (octet_length(stack) - octet_length(replace(stack, chr(10), ''))) * 10000::bigint + depth));
+  state[3] := least(nullif(state[3], 0), greatest(1, (pg_sluice.count_lines(stack) - 1) * 10000::bigint + depth));
   RETURN pg_sluice.set_state(state) IS NULL;
 END $$;
 
@@ -486,7 +513,10 @@ DECLARE
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  RETURN split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1) ~ (chr(10) || '(PL/pgSQL|SQL) function (?!(pg_)?sluice[.])');
+  IF (pg_sluice.state())[1] = 0 THEN -- the context of a COPY ends with its data
+    stack := split_part(stack, chr(10) || 'COPY ', 1);
+  END IF;
+  RETURN pg_sluice.count_functions(sluice.within_statement(stack)) > 0;
 END $$;
 
 -- In a statement on several shards, waits for a row's turn. The row that an insert updates on a conflict has had its turn.
@@ -566,24 +596,33 @@ BEGIN
 END $$;
 
 -- Gives a table such triggers for these kinds of write, as in pg_trigger.tgtype. DROP TRIGGER would keep readers out too.
-CREATE FUNCTION sluice.set_cues(target regclass, before integer, after integer, turn integer, token bytea) RETURNS void
+CREATE FUNCTION sluice.set_cues(target regclass, before integer, after integer, turn integer, statement integer, token bytea) RETURNS void
   LANGUAGE plpgsql :PRIVILEGED SET session_replication_role = replica AS $$
 DECLARE
   t record;
+  edge record;
 BEGIN
   PERFORM sluice.authorize(token);
   EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', target);
-  WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc RETURNING oid)
+  WITH gone AS (DELETE FROM pg_trigger WHERE tgrelid = target AND tgfoid IN ('pg_sluice.cue'::regproc, 'pg_sluice.bracket'::regproc) RETURNING oid)
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid IN (TABLE gone);
   FOR t IN SELECT timing, string_agg(event, ' OR ' ORDER BY bit) AS events
-    FROM (VALUES ('BEFORE', before), ('AFTER', after), ('TURN', turn)) AS w (timing, kinds) JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
+    FROM (VALUES ('BEFORE', before), ('AFTER', after), ('TURN', turn), ('STATEMENT', statement)) AS w (timing, kinds)
+      JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) AS e (bit, event) ON kinds & bit <> 0
     GROUP BY timing
   LOOP
+    IF t.timing = 'STATEMENT' THEN -- triggers fire in the order of their names
+      FOR edge IN SELECT * FROM (VALUES (chr(1), 'open'), (chr(1114111), 'close')) AS e (initial, side), unnest('{BEFORE, AFTER}'::text[]) timing LOOP
+        EXECUTE format('CREATE TRIGGER %I %s %s ON %s EXECUTE FUNCTION pg_sluice.bracket(%s)', edge.initial || 'sluice_' || edge.timing, edge.timing, t.events, target, edge.side);
+      END LOOP;
+      CONTINUE;
+    END IF;
     EXECUTE format('CREATE TRIGGER %I %s %s ON %s FOR EACH ROW %s', ' Cue_sluice_' || t.timing, replace(t.timing, 'TURN', 'AFTER'), t.events, target,
       CASE t.timing WHEN 'BEFORE' THEN 'EXECUTE FUNCTION pg_sluice.cue()' WHEN 'AFTER' THEN 'WHEN (pg_sluice.count_queued()) EXECUTE FUNCTION pg_sluice.cue()'
         ELSE 'WHEN (pg_sluice.queue_turn()) EXECUTE FUNCTION pg_sluice.cue(turn)' END);
   END LOOP;
   UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc;
+  UPDATE pg_trigger SET tgisinternal = true, tgenabled = 'A' WHERE tgrelid = target AND tgfoid = 'pg_sluice.bracket'::regproc;
   PERFORM pg_sluice.make_turn_triggers();
   -- This makes backends read the table's triggers again, and shard 0 describe it.
   UPDATE pg_class SET relname = relname WHERE oid = target;

@@ -7,7 +7,7 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   RETURN sluice.session_value('lone') IS NULL OR EXISTS (
-    SELECT FROM unnest((string_to_array(split_part(stack, chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1), chr(10)))[3:]) line
+    SELECT FROM unnest((sluice.within_statement(stack))[3:]) line
     WHERE line ~ '^(PL/pgSQL|SQL) function ' AND line !~ ' at (CALL|DO)$');
 END $$;
 

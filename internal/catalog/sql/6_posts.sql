@@ -24,7 +24,7 @@ CREATE FUNCTION sluice.post(statement text, spelled text, types regtype[], decla
 -- Stands in for a cue's turn, and counts the rows as far as the order of their posts needs it.
 CREATE FUNCTION pg_sluice.count_row(state bigint[], timing text, operation text) RETURNS text LANGUAGE sql
   RETURN CASE WHEN sluice.backend_trigger_depth() <> state[4] + 1 THEN NULL
-    WHEN timing = 'AFTER' THEN pg_sluice.set_state(state[:13] || (state[14] + 1))
+    WHEN timing = 'AFTER' THEN pg_sluice.set_state(state[:13] || (state[14] + 1) || state[15:])
     WHEN state[13] = 3 AND operation = 'INSERT' THEN pg_sluice.set_state(state[:9] || (state[10] + 1) || state[11:]) END;
 
 -- Stands in for count_queued. State 11 is the last row that was not skipped.

@@ -12,38 +12,52 @@ END $$;
 CREATE FUNCTION sluice.spell_transition(rows anyelement) RETURNS text LANGUAGE sql STABLE
   SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS 'SELECT $1::pg_catalog.text';
 
--- Whether another shard acts for this one. A statement of stored code that is no call runs on this shard alone, and only hands its rows over.
-CREATE FUNCTION sluice.acts_elsewhere(target oid, trigger name, operation text, rows json) RETURNS boolean LANGUAGE plpgsql
-  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Two hidden triggers with this function stand before and after a table's statement triggers; see sluice.set_cues. Only PostgreSQL can fire them.
+CREATE FUNCTION pg_sluice.bracket() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+BEGIN
+  IF state[1] IS NOT NULL THEN
+    state[17] := CASE tg_argv[0] WHEN 'open' THEN tg_relid ELSE 0 END;
+    PERFORM pg_sluice.set_state(state);
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- Returns NULL if another shard acts for this one, and else the secret that lets a call have the transition tables.
+-- A statement of stored code that is no call runs on this shard alone, and only hands its rows over.
+CREATE FUNCTION sluice.begin_firing(target oid, trigger name, operation text, rows json) RETURNS text LANGUAGE plpgsql
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   state bigint[] := pg_sluice.state();
   firing json;
   before boolean;
   stack text;
-  functions text[];
 BEGIN
   IF rows::text = '{}' AND NOT EXISTS (SELECT FROM sluice.shard_keys WHERE relation = target) THEN
-    RETURN false;
+    RETURN '';
   ELSIF operation = 'TRUNCATE' THEN
     PERFORM sluice.refuse(format('the TRUNCATE trigger %s would fire once on each shard', trigger), 'Use DELETE, or disable the trigger meanwhile.');
   ELSIF octet_length(rows::text) > :MAX_ANSWER THEN
     RAISE program_limit_exceeded USING MESSAGE = format('the transition tables of trigger %s may have at most %s MiB', trigger, :MAX_ANSWER >> 20),
       HINT = 'Write fewer rows at a time.';
   END IF;
-  GET DIAGNOSTICS stack = PG_CONTEXT;
-  -- The users' functions within the present statement. Those in SQL are shown without their schemas, and two of ours run the actions of keys.
-  functions := ARRAY(SELECT frame[1] FROM regexp_matches(split_part(replace(stack, '"', ''), chr(10) || 'PL/pgSQL function pg_sluice.step_as_', 1),
-    chr(10) || '(?:PL/pgSQL|SQL) function (?!(?:pg_)?sluice[.]|(?:run|act)_for_key )(?:[^(. ]*[.])?([^( ]*)', 'g') frame);
-  -- The function's name keeps any other from using up the trigger's turn.
-  SELECT tgtype & 2 = 2, json_build_object('Trigger', trigger, 'Event', concat_ws(' ', operation, functions[1]), 'Schema', nspname, 'Table', relname,
+  SELECT tgtype & 2 = 2, json_build_object('Trigger', trigger, 'Event', operation, 'Schema', nspname, 'Table', relname,
       'Before', tgtype & 2 = 2, 'Depth', pg_trigger_depth(), 'Rows', rows) INTO STRICT before, firing
     FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE (tgrelid, tgname) = (target, trigger);
-  IF cardinality(functions) = 1 THEN
-    state[7] := greatest(state[7], (NOT before)::integer);
-    RETURN pg_sluice.await(state, json_build_object('Cue', 'STATEMENT', 'Firing', firing)) ->> 'Passes' = '0';
-  ELSIF rows::text <> '{}' THEN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  -- Functions in SQL are shown without their schemas. Two of ours run the actions of keys, and only call others of ours.
+  stack := regexp_replace(array_to_string(sluice.within_statement(stack), chr(10)),
+    '(\nPL/pgSQL function ((pg_)?sluice|"(pg_)?sluice")[.][^\n]*)(\nSQL function "(run|act)_for_key"[^\n]*)+', '\1', 'g');
+  IF pg_sluice.count_functions(string_to_array(stack, chr(10))) > 1 THEN
+    IF rows::text = '{}' THEN
+      RETURN '';
+    END IF;
     PERFORM pg_sluice.await_turn();
-    PERFORM pg_sluice.await(pg_sluice.state(), json_build_object('Want', 'count', 'Packed', sluice.pack(ROW()), 'Firing', firing));
+    RETURN pg_sluice.await(pg_sluice.state(), json_build_object('Want', 'count', 'Packed', sluice.pack(ROW()), 'Firing', firing)) ->> 'SQL';
+  ELSIF state[17] IS DISTINCT FROM target::bigint THEN -- between the brackets, a lone function is that of one of the table's own triggers
+    PERFORM sluice.refuse(format('the statement trigger %s cannot fire here', trigger), 'Write its table in a query, and not from DDL.');
   END IF;
-  RETURN false;
+  state[7] := greatest(state[7], (NOT before)::integer);
+  RETURN pg_sluice.await(state, json_build_object('Cue', 'STATEMENT', 'Firing', firing)) ->> 'SQL';
 END $$;

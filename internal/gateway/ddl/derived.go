@@ -78,8 +78,11 @@ func newBodies(cat *catalog.Catalog) (remakings []remaking) {
 func newCues(cat *catalog.Catalog) (remakings []remaking, keys []string) {
 	for _, r := range cat.Relations() {
 		if wanted := cat.WantedCues(r); wanted != r.Cues {
-			remakings = append(remakings, remaking{"set_cues", r.QualifiedName(), strconv.Itoa(int(wanted.Before)), strconv.Itoa(int(wanted.After)), strconv.Itoa(int(wanted.Turn))})
-			keys = append(keys, r.ObjectKey())
+			call := remaking{"set_cues", r.QualifiedName()}
+			for _, kinds := range []catalog.Write{wanted.Before, wanted.After, wanted.Turn, wanted.Statement} {
+				call = append(call, strconv.Itoa(int(kinds)))
+			}
+			remakings, keys = append(remakings, call), append(keys, r.ObjectKey())
 		}
 	}
 	return remakings, keys

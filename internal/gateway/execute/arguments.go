@@ -82,7 +82,7 @@ func (e *execution) argument(arg physical.Arg, tables []*table) (argument, error
 		}
 		return tables[arg.Step].column(arg.Index).argument(pgtype.TextOID), nil
 	case physical.FromView:
-		rows, err := env.Host.View(arg.View)
+		rows, err := env.Host.View(arg.View, env.callersRole())
 		return argument{value: rows}, err
 	case physical.Setting:
 		return argument{value: []byte(env.Host.Setting(arg.View))}, nil

@@ -55,11 +55,8 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 		return "", sqlerr.New(sqlerr.CodeLimit, "stored code may go at most %d statements deep across shards", MaxCallDepth)
 	}
 	env := r.env.forCaller(call)
-	if f := c.firings[triggerDepth{c.parts[i].Shard, call.Triggers}]; f != nil && len(f.Rows) > 0 {
-		given, err := calls.WithTransitions(env.Catalog, env.callersPath(), *call, f)
-		if call = &given; err != nil {
-			return "", err
-		}
+	if call, err = c.transitions.Give(env.Catalog, env.callersPath(), c.parts[i].Shard, *call); err != nil {
+		return "", err
 	}
 	s, q, err := r.x.calledStatement(env, call)
 	if s.Plan != nil && s.Plan.IsFar() { // the other locks of stored code are its backend's
@@ -292,6 +289,14 @@ func (c *calling) fill(env *Env, s Statement, q *plan.Query, answer *calls.Answe
 	return answer.SQL(env.Catalog, count)
 }
 
+// callersRole is empty for a client's own statement.
+func (e *Env) callersRole() string {
+	if e.caller == nil {
+		return ""
+	}
+	return e.caller.Caller.Get("role")
+}
+
 func (e *Env) callersPath() catalog.Path {
 	return e.Catalog.Path(e.caller.Caller.Get("role"), e.caller.Caller.Get("search_path"))
 }
@@ -370,6 +375,7 @@ func (e *Env) forCaller(call *shardwire.Call) *Env {
 		own[list[0]] = list[1]
 	}
 	own["role"] = call.Role
+	delete(own, routine.FiringSetting)
 	defaults := map[string]string{"role": e.Role, "search_path": catalog.DefaultSearchPath}
 	env.caller, env.Sent = &caller{transaction: onShards{e.nesting}, env: &env}, nil
 	env.txn, env.caller.Foreign = env.caller, e.confined

@@ -63,11 +63,9 @@ type calling struct {
 	stops []*shardwire.Callback
 	marks []calls.Marks
 	notes midwayNotes
-	// firings has the latest statement-level trigger at each depth of each shard.
-	firings map[triggerDepth]*shardwire.Firing
+	// transitions are those of the statement-level triggers that act.
+	transitions calls.Transitions
 }
-
-type triggerDepth struct{ shard, depth int }
 
 // serveCalls runs such a batch. A failure comes from the answers, after the notices before it.
 func (t callingTxn) serveCalls(b txn.Batch) answers {
@@ -165,21 +163,13 @@ func (c *calling) advance(i int, passes int64) error {
 	}
 	reply := shardwire.Reply{Passes: passes, Standing: c.marks[i].Standing()}
 	var err error
-	if c.stops[i].Cue == shardwire.CueStatement {
-		var acts bool
+	acts := c.stops[i].Firing != nil
+	switch c.stops[i].Cue {
+	case shardwire.CueStatement:
 		if acts, err = c.run.keyWrites.firings.Act(c.stops, i); err != nil {
 			return err
-		} else if acts {
-			reply.Passes = 1
 		}
-	}
-	if f := c.stops[i].Firing; f != nil {
-		if c.firings == nil {
-			c.firings = map[triggerDepth]*shardwire.Firing{}
-		}
-		c.firings[triggerDepth{c.parts[i].Shard, f.Depth}] = f
-	}
-	if c.stops[i].Cue == "" {
+	case "":
 		if reply.SQL, err = c.serve(i); err == nil {
 			reply.Standing = c.marks[i].Succeed()
 		} else if reply.Error, err = c.marks[i].Fail(err); err != nil {
@@ -187,6 +177,9 @@ func (c *calling) advance(i int, passes int64) error {
 			return err
 		}
 		c.notes.undone = c.notes.undone || reply.Error != nil
+	}
+	if acts {
+		reply.SQL = c.transitions.Keep(c.parts[i].Shard, c.stops[i].Firing)
 	}
 	rest := c.batch
 	rest.Statements, rest.Later = []txn.Statement{resumption(c.parts[i], &reply)}, nil

@@ -122,8 +122,8 @@ type Host interface {
 	Notify(messages []byte) error
 	// Stage returns an empty queue, which counts toward the gateway's budget of memory and disk until the caller empties it.
 	Stage() *boundary.Queue
-	// View returns the rows of one of the gateway's views, as a JSON array of objects.
-	View(name string) ([]byte, error)
+	// View returns the rows of one of the gateway's views, as a JSON array of objects. Role, unless empty, stands in for the session's.
+	View(name, role string) ([]byte, error)
 	// AdvisoryLock takes or releases a session-level lock amid a statement, whose shards env can ask. It may also return a warning.
 	AdvisoryLock(env *Env, call *plan.AdvisoryLock, key []int64) (done bool, warning []byte, err error)
 	BackendPID() uint32

@@ -24,6 +24,9 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 	}
 	for _, i := range q.TimeParams {
 		if types := j.statement.ParamTypes; i < len(types) && i < len(r.params.values) && plan.IsString(types[i]) && routine.MayBeClock(string(r.params.values[i])) {
+			if r.env.caller != nil { // code may have more rights than the client
+				return false, catalog.OwnClockRefusal("...")
+			}
 			return false, catalog.OwnClockRefusal(string(r.params.values[i]))
 		}
 	}

@@ -260,7 +260,7 @@ func (r *Run) add(j *job, first bool) (added bool, err error) {
 		return false, plan.ErrRecalls
 	}
 	if q, ok := s.Plan.Statement.(*plan.Query); ok && q.AsksPosition {
-		if _, err := r.env.Host.View(plan.FeedPosition); err != nil { // which is then among the session's values
+		if _, err := r.env.Host.View(plan.FeedPosition, ""); err != nil { // which is then among the session's values
 			return false, err
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 	"time"
@@ -78,16 +79,16 @@ func shorten(query string) string {
 	return strings.Clone(strings.ToValidUTF8(query[:min(len(query), maxShownQuery)], ""))
 }
 
-func (s *session) view(name string) ([]record, error) {
+func (s *session) view(o observer, name string) ([]record, error) {
 	if name == plan.PreparedStatements {
 		return s.preparedView(), nil
 	}
-	return s.observer().view(name)
+	return o.view(name)
 }
 
 // viewRows returns a view's rows with their values in the order of its columns.
 func (s *session) viewRows(name string) (values [][]any, err error) {
-	records, err := s.view(name)
+	records, err := s.view(s.observer(), name)
 	for _, record := range records {
 		var row []any
 		for _, column := range plan.Views[name] {
@@ -101,18 +102,19 @@ func (s *session) viewRows(name string) (values [][]any, err error) {
 // host gives package execute what statements need of the session.
 type host struct{ *session }
 
-func (h host) View(name string) ([]byte, error) {
-	if name == plan.Estimates {
-		return h.observer().estimates()
+func (h host) View(name, role string) ([]byte, error) {
+	o := h.observer()
+	if o.role = cmp.Or(role, o.role); name == plan.Estimates {
+		return o.estimates()
 	}
 	if name == plan.FeedPosition {
 		at, err := h.feedPosition()
 		return []byte(at.String()), err
 	}
 	if plan.IsTableStatistics(name) {
-		return h.observer().tableStatistics(name)
+		return o.tableStatistics(name)
 	}
-	records, err := h.view(name)
+	records, err := h.view(o, name)
 	if err != nil {
 		return nil, err
 	}

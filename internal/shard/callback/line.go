@@ -87,10 +87,10 @@ func (l *Line) Xid() uint64 { return l.xid }
 
 // These are for the pipeline of an expected or hosted statement.
 const (
-	// AllowSQL takes Nesting.Cued, Nesting.Posting and the token, and EndSQL the token.
+	// AllowSQL takes Nesting.Cued, Nesting.Posting and the token, and the others the token.
 	AllowSQL  = "SELECT sluice.allow_calls($1, $2, $3)"
 	EndSQL    = "SELECT sluice.end_calls($1)"
-	AttendSQL = "SELECT sluice.attend()"
+	AttendSQL = "SELECT sluice.attend($1)"
 )
 
 // Expect is for a pipeline of some statements that end with AllowSQL, then one that may call, and EndSQL. The last gives no replies.

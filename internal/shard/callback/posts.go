@@ -10,6 +10,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // maxSites is how many sites of posts a Line remembers.
@@ -39,7 +40,7 @@ func (l *Line) keepPost(m pgwire.Message) error {
 		}
 		l.sites[notice.Detail] = at
 	}
-	values, spelled := cutTextRecord(notice.Message, at.width)
+	values, spelled := sqltext.CutRecord(notice.Message, at.width)
 	row, err := strconv.Atoi(notice.Hint)
 	if !known || !spelled || err != nil { // code has posted with arguments of its own making
 		return l.abandon(errOutOfStep)
@@ -53,7 +54,7 @@ func readSite(text string) (_ site, ok bool) {
 	if text == "" {
 		return site{width: 2}, true
 	}
-	fields, ok := cutTextRecord(text, 6)
+	fields, ok := sqltext.CutRecord(text, 6)
 	if !ok {
 		return site{}, false
 	}

@@ -5,17 +5,15 @@ import (
 	"errors"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 var errRecord = errors.New("a step's rows are malformed")
 
-// anyWidth is for a record whose fields have not been counted. One without fields then reads as one NULL.
-const anyWidth = -1
-
 // appendRows adds a DataRow for each of a step's records.
 func appendRows(b []byte, got *outcome, formats pgwire.Formats) ([]byte, error) {
 	for n, text := range got.Texts {
-		values, ok := cutTextRecord(text, anyWidth)
+		values, ok := sqltext.CutRecord(text, sqltext.AnyWidth)
 		if !ok {
 			return nil, errRecord
 		}
@@ -33,31 +31,6 @@ func appendRows(b []byte, got *outcome, formats pgwire.Formats) ([]byte, error) 
 		b = pgwire.AppendRow(b, values...)
 	}
 	return b, nil
-}
-
-// cutTextRecord reads what record_out writes.
-func cutTextRecord(text string, width int) (values [][]byte, ok bool) {
-	if len(text) < 2 || text[0] != '(' || text[len(text)-1] != ')' || width == 0 {
-		return nil, text == "()"
-	}
-	var value []byte
-	quoted := false
-	for i := 1; i < len(text)-1; i++ {
-		switch c := text[i]; {
-		case c == '\\' || c == '"' && quoted && text[i+1] == '"':
-			i++
-			value = append(value, text[i])
-		case c == '"':
-			if quoted = !quoted; value == nil {
-				value = []byte{}
-			}
-		case c == ',' && !quoted:
-			values, value = append(values, value), nil
-		default:
-			value = append(value, c)
-		}
-	}
-	return append(values, value), !quoted && (width == anyWidth || len(values)+1 == width)
 }
 
 // cutBinaryRecord reads what record_send writes.

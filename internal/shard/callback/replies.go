@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // report is a notice of pg_sluice.tell.
@@ -43,7 +44,7 @@ func (r *report) callback() *shardwire.Callback {
 func (r *report) call() (shardwire.Call, bool) {
 	c, packed := r.Body.Call, &r.Body.Packed
 	types, _, ok := cutBinaryRecord(packed.Binary)
-	values, spelled := cutTextRecord(packed.Text, len(types))
+	values, spelled := sqltext.CutRecord(packed.Text, len(types))
 	c.SQL, c.Types, c.Values = withDeclarations(c.SQL, packed.Declarations), types, make([]*string, len(values))
 	for i, value := range values {
 		if value != nil {
@@ -117,7 +118,7 @@ func (l *Line) pass(m pgwire.Message) pgwire.Message {
 	case kind == 'Z':
 		l.desk.Withdraw(l.posted)
 		l.stack, l.skipping, l.before = nil, false, 0
-	case l.skipping || l.tag != nil:
+	case l.skipping || l.tag != nil, kind == 'N' && printsTree(m):
 		return nil
 	case kind == 'N':
 		return withoutMachinery(m)
@@ -131,6 +132,10 @@ func (l *Line) pass(m pgwire.Message) pgwire.Message {
 	}
 	return m
 }
+
+// printsTree reports whether a notice comes of debug_print_plan or its kin, which any function's clause can turn on.
+// The trees of steps and answers have gathered rows and the token as constants.
+func printsTree(m pgwire.Message) bool { return bytes.Contains(m, []byte("\x00Relog_node_display\x00")) }
 
 func (l *Line) hear(m pgwire.Message) error {
 	var r report

@@ -37,11 +37,11 @@ func FuzzRecords(f *testing.F) {
 	f.Add(`a,"b"\`, "", []byte{0, 0, 0, 1, 0, 0, 0, 25, 0, 0, 0, 1, 'x'})
 	f.Fuzz(func(t *testing.T, first, last string, binary []byte) {
 		quote := strings.NewReplacer(`"`, `""`, `\`, `\\`).Replace
-		got, ok := cutTextRecord(`("`+quote(first)+`",,"`+quote(last)+`")`, 3)
+		got, ok := sqltext.CutRecord(`("`+quote(first)+`",,"`+quote(last)+`")`, 3)
 		if want := [][]byte{[]byte(first), nil, []byte(last)}; !ok || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}
-		cutTextRecord(first, anyWidth)
+		sqltext.CutRecord(first, sqltext.AnyWidth)
 		if types, values, ok := cutBinaryRecord(binary); ok && len(types) != len(values) {
 			t.Errorf("%d types for %d values", len(types), len(values))
 		}

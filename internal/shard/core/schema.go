@@ -50,6 +50,9 @@ func (c *Core) plannedFor(r *shardwire.Request) bool {
 	if r.Schema == 0 || r.Schema == c.version() {
 		return true
 	}
+	if r.Resumes() { // code locks each table only as it comes to it, so it is judged to its end
+		return c.outlives(r)
+	}
 	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool {
 		return slices.ContainsFunc(r.Statements, func(s shardwire.Statement) bool { return concerns(e, s) })
 	})

@@ -95,7 +95,5 @@ func (a *Attempt) chooseNestedSight(r *Run) bool {
 func (a *Attempt) resume(c *Call) {
 	s := c.stream
 	s.savepoints = s.savepoints[:min(len(s.savepoints), c.Run.Savepoints)]
-	// It has its locks, and could not be planned again.
-	c.request.Schema = 0
 	c.request.Flags &^= shardwire.Renewable
 }
