@@ -22,4 +22,21 @@ A `BEFORE` trigger acts on the shard that asks first. For an `AFTER` trigger eac
 
 `TestWebsOfStatementTriggers` adds such triggers to the generated webs of keys.
 
-The cost is two round trips for each shard, and has not been timed. These triggers give a table no cues for its rows.
+## Cost
+
+It is two round trips for each shard. These triggers give a table no cues for its rows.
+
+## Who is asking?
+
+The function that asks is open to all, since a trigger may run as any role. A role that forged the request used up a trigger's turn, or was handed other shards' rows.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the caller's name in the stack with the trigger's function | PL/pgSQL leaves out the schema of a function that was on the path when it was compiled. Refusing namesakes would break a schema for each tenant. |
+| A secret in the body, or in the trigger's arguments | Everyone can read `pg_proc` and `pg_trigger`. |
+| Refuse users' code that names the function | That is a proof from text, and defaults, domains and operators can name it too. |
+| Always let the first shard act | A cascade's trigger may not fire there, and the rows would still go to the forger. |
+| Announce the firing in the trigger's `WHEN` | That of an `AFTER` trigger is evaluated when it is queued. |
+| **Hidden triggers before and after the table's own** | Chosen. Only PostgreSQL fires them, and between them only that table's triggers run with nothing else on the stack. |
+
+The second is needed for a trigger that `UPDATE OF` or `WHEN` skips on one shard, whose turn could otherwise be claimed later.
