@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 func TestClassify(t *testing.T) {
