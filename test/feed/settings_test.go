@@ -62,6 +62,9 @@ func TestATableThatIsMadeAgainHasItsOwnOID(t *testing.T) {
 	for _, making := range []string{
 		"SELECT", "CREATE UNIQUE INDEX ON t (k, v)", "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)", "SELECT create_distributed_table('t', 'k')",
 		"DO 'BEGIN DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY, v text); END'; SELECT create_distributed_table('t', 'k')", "DROP TABLE t; ALTER TABLE old RENAME TO t",
+		// These two are distributed in one version.
+		"CREATE TABLE rebuilt (LIKE t INCLUDING ALL); DROP TABLE t; CREATE TABLE t (LIKE rebuilt INCLUDING ALL); SELECT create_distributed_table('t', 'k'), create_distributed_table('rebuilt', 'k')",
+		"ALTER TABLE t RENAME TO old; ALTER TABLE rebuilt RENAME TO t",
 	} {
 		s.RunEach(making, "DELETE FROM t")
 		insert(s, 1, 9, 1)

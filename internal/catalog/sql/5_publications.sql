@@ -149,8 +149,8 @@ CREATE FUNCTION pg_sluice.feed_oids(target oid) RETURNS text LANGUAGE sql STABLE
 $$;
 
 -- Gives each published table the triggers for its present layout. Only shard 0 captures the rows that all shards have.
--- A trigger's id starts with its layout's: ten digits of a digest, and six of the version since which the table has had its OIDs.
--- So a table that is dropped and made again has another. Eight digits each for those OIDs and for its claims follow.
+-- A trigger's id starts with its layout's: ten digits of a digest, and six of the version since which the table has had that and its OIDs.
+-- So a table that is made again, or takes another's name, has another. Eight digits each for those OIDs and for its claims follow.
 CREATE FUNCTION pg_sluice.watch_published(only_these oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp
   SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET timezone = 'UTC' SET bytea_output = 'hex' SET quote_all_identifiers = off
   SET standard_conforming_strings = on SET array_nulls = on SET transform_null_equals = off SET lc_monetary = 'C' SET extra_float_digits = 1 AS $$
@@ -169,12 +169,13 @@ BEGIN
       SELECT tgrelid AS relation, encode(substr(tgargs, 1, length(tgargs) - 1), 'escape') AS id, count(*)::integer AS triggers, array_agg(oid) AS oids
       FROM pg_trigger WHERE tgrelid = ANY (only_these) AND tgfoid = 'pg_sluice.capture_truncate'::regproc GROUP BY 1, 2
     ), wanted AS (
-      SELECT relation, left(md5(layout::text), 10) || CASE WHEN substr(p.id, 17, 8) = digest THEN substr(p.id, 11, 6) ELSE version END || digest
+      SELECT relation, shape || CASE WHEN p.id ^@ shape AND substr(p.id, 17, 8) = digest THEN substr(p.id, 11, 6) ELSE version END || digest
           || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
           -- Conditions name columns by their numbers.
           ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1))), 8) AS id, layout, publications,
         (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
-      FROM tables JOIN pg_class ON oid = relation LEFT JOIN (SELECT relation, min(id) AS id FROM present GROUP BY 1) p USING (relation), pg_sluice.feed_oids(relation) digest
+      FROM tables JOIN pg_class ON oid = relation LEFT JOIN (SELECT relation, min(id) AS id FROM present GROUP BY 1) p USING (relation),
+        pg_sluice.feed_oids(relation) digest, left(md5(layout::text), 10) shape
     ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
   LOOP
     locked := locked || t.relation;

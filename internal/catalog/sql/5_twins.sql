@@ -218,10 +218,10 @@ BEGIN
   RAISE object_in_use USING MESSAGE = 'a split or other DDL has changed the table while its rows were being moved', HINT = 'Nothing has moved. Run the statement again.';
 END $$;
 
--- Sets the delay of a table's writers, and returns the length of its log.
+-- Sets the delay of a table's writers, and returns the length of its log. A move that has been overtaken can still lift it.
 CREATE FUNCTION sluice.delay_writers(twin name, microseconds integer, token bytea) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
-  PERFORM sluice.authorize(token), pg_sluice.hold_twin(twin, false);
+  PERFORM sluice.authorize(token), pg_sluice.await_last_step(twin);
   UPDATE sluice.twins SET delay = microseconds WHERE name = twin AND delay <> microseconds;
   RETURN (SELECT count(*) FROM sluice.twin_changes c WHERE c.twin = delay_writers.twin);
 END $$;

@@ -64,8 +64,13 @@ func (c *change) placeOnline() error {
 		err = c.switchOver(moves, locked)
 	}
 	if err != nil {
-		for _, table := range tables {
-			c.clearAfter(err, table)
+		for _, m := range moves {
+			// The twins may have to wait for a split's deletion, and their table's writers must not.
+			_ = c.aside(txn.Options{Level: txn.ReadCommitted, RetryTimeout: awayPatience, LockTimeout: awayPatience}, func(own *change) error {
+				_, err := m.Release(own.runParts)
+				return err
+			})
+			c.clearAfter(err, m.Table.OID)
 		}
 		return err
 	}
