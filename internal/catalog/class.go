@@ -56,6 +56,7 @@ var classes = map[string]class{
 	"resets":  {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Draws: true, Resets: true}},
 	"recalls": {reach: ShardZero, Effects: Effects{Varies: true, Recalls: true}},
 	"object":  {reach: ShardZero, Effects: changesShardZero},
+	"signal":  {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Clock: true, Session: true, Signals: true}},
 	"stores":  {reach: ShardZero, Effects: Effects{Writes: true, Stores: true, Varies: true, Unbounded: true}},
 	// A transaction's id is a lock too: it stands for the transaction only while its branch on shard 0 lives.
 	"lock":      {reach: ShardZero, Effects: Effects{Writes: true, Varies: true, Unbounded: true, Holds: true}},

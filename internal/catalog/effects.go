@@ -18,6 +18,8 @@ type Effects struct {
 	StoresEarly bool
 	// Notifies says that this may be a notification.
 	Notifies bool
+	// Signals says that it may cancel or end a session.
+	Signals bool
 	// Varies says that shards may give different results for the same arguments, as for random().
 	Varies bool
 	// Unordered says that they may for going by the order of a reference table's rows, which is each copy's own.
@@ -88,6 +90,7 @@ func (e *Effects) Add(other Effects) {
 	e.Stores = e.Stores || other.Stores
 	e.StoresEarly = e.StoresEarly || other.StoresEarly
 	e.Notifies = e.Notifies || other.Notifies
+	e.Signals = e.Signals || other.Signals
 	e.Varies = e.Varies || other.Varies
 	e.Unordered = e.Unordered || other.Unordered
 	e.Clock = e.Clock || other.Clock

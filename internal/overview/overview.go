@@ -111,10 +111,20 @@ type Backend struct {
 type Signal struct {
 	PID, Role uint32
 	Terminate bool
+	// Sender, unless zero, is about to send one.
+	Sender Sender
 }
 
-// Receipt is a gateway's answer to a Signal: the role that the session has, or zero if there is none.
-type Receipt struct{ Role uint32 }
+// Sender is a session, and the number of its attempt at a transaction.
+type Sender struct{ PID, Attempt uint32 }
+
+// Receipt is a gateway's answer to a Signal.
+type Receipt struct {
+	// Role is the session's, or zero if there is none.
+	Role uint32
+	// Cleared says that the Sender's attempt is still the current one, and will not be run again silently.
+	Cleared bool
+}
 
 // Question returns the question that has gateways deliver s.
 func (s Signal) Question() string {

@@ -148,9 +148,12 @@ func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) 
 	listener.Run("LISTEN news")
 	c.Run("NOTIFY news, 'before'")
 	hears("before")
+	writer := small.Session(t, 0)
+	writer.Run("LISTEN own")
 
 	testcluster.Check(t, small.Kill(small.Primary(t, 1).Name))
 	c.Run("SELECT pg_notify('news', 'meanwhile') FROM anchor")
+	writer.Run("SET sluice.retry_timeout = '1h'; UPDATE anchor SET n = 2; SELECT pg_notify('own', '') FROM anchor") // it waits for no other shard
 	purged()
 	time.Sleep(*outage)
 	small.Heal(t)

@@ -79,6 +79,14 @@ func TestLoginWaitsForNoCommitInDoubt(t *testing.T) {
 	})
 }
 
+func TestLoginWaitsForNoOtherDDLInDoubt(t *testing.T) {
+	s := setUp(t, withTurns)
+	s.createOther("@t")
+	work := func() { s.another(1).do("UPDATE @t_other SET n = n + 1 WHERE k = @1") }
+	work() // the gateway learns of that table
+	s.inDoubt("ALTER TABLE @t ADD x int", "shard-1-a", work)
+}
+
 // The home may have committed the change and answered its client, and no other shard can tell.
 func TestNoLoginByAPasswordWhoseChangeIsInDoubt(t *testing.T) {
 	s := setUp(t, withTurns)

@@ -125,6 +125,7 @@ REVOKE EXECUTE ON FUNCTION backend_pg_cancel_backend, backend_pg_terminate_backe
 CREATE FUNCTION pg_sluice.signal(pid integer, terminate boolean, timeout bigint, caller name) RETURNS boolean LANGUAGE plpgsql STRICT :PRIVILEGED AS $$
 DECLARE
   signal jsonb := jsonb_build_object('PID', greatest(pid, 0), 'Terminate', terminate);
+  sender CONSTANT jsonb := jsonb_build_object('PID', sluice.session_value('pid')::bigint, 'Attempt', sluice.session_value('attempt')::bigint);
   waited bigint := 0;
 BEGIN
   IF session_user = 'postgres' THEN
@@ -139,6 +140,10 @@ BEGIN
     RETURN false;
   ELSIF (pg_sluice.has_rights_of(caller, 'sluice') OR pg_has_role(caller, (signal ->> 'Role')::oid, 'USAGE')) IS NOT TRUE THEN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied to signal a session of another role';
+  END IF;
+  -- The sender's gateway must first give up its silent retries, or it might send a second signal.
+  IF sender ->> 'PID' IS NOT NULL AND pg_sluice.ask_lookout('signal', jsonb_build_object('Sender', sender)) ->> 'Cleared' = 'false' THEN
+    PERFORM sluice.restart_code('the gateway did not hear of a signal in time');
   END IF;
   WHILE pg_sluice.ask_lookout('signal', signal) ->> 'Role' <> '0' AND timeout > 0 LOOP
     IF waited >= timeout THEN

@@ -32,7 +32,7 @@ import (
 )
 
 const (
-	// maxHolders is how many of a gateway's sessions may hold locks at once. Each takes one of shard 0's backends.
+	// maxHolders is how many of a gateway's sessions may hold locks at once. Each takes one of the backends that shard 0 has for that.
 	maxHolders = 32
 	// maxLocks is how many different locks a session may hold. PostgreSQL's lock table is shared by all.
 	maxLocks = 1024
@@ -45,6 +45,8 @@ var errLost = func() error {
 	e.Hint = "Release them, or call pg_advisory_unlock_all(). Until then the session runs no statement."
 	return e
 }()
+
+var errLockTimeout = sqlerr.New("55P03", "canceling statement due to lock timeout")
 
 // Lock names a lock.
 type Lock struct {
@@ -82,10 +84,13 @@ func (l Lock) keys() []string { return strings.Split(strings.ReplaceAll(l.Key, "
 type Keeper struct {
 	txns    *txn.Manager
 	holders atomic.Int32
+	queues  queues
 }
 
 // NewKeeper returns a Keeper.
-func NewKeeper(txns *txn.Manager) *Keeper { return &Keeper{txns: txns} }
+func NewKeeper(txns *txn.Manager) *Keeper {
+	return &Keeper{txns: txns, queues: queues{byLock: map[Lock]*queue{}}}
+}
 
 // Locks are one session's.
 type Locks struct {
@@ -93,16 +98,19 @@ type Locks struct {
 	// session is the session's own transaction, and probes has those that it or the locks have blocked.
 	session *txn.Txn
 	probes  chan shardwire.Probe
-	lingers atomic.Bool
-	awaited atomic.Pointer[awaited]
+	// holds is holdsAny as of the last change.
+	holds, lingers atomic.Bool
+	awaited        atomic.Pointer[awaited]
 	// mu guards the rest against the timer, which ends lingering.
 	mu    sync.Mutex
 	timer *time.Timer
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
 	txn  *txn.Txn
 	held Held
-	// backend is the process id of txn's backend, once it has been granted a lock.
+	// backend is the process id of txn's backend, once it has been granted a lock or is pinned.
 	backend string
+	// counted says that the session is among the Keeper's holders, and pinned that txn stays open even without locks.
+	counted, pinned bool
 	// lastHolder is no earlier than the commits of all who held its locks before it.
 	lastHolder timestamp.Timestamp
 	// lost says that the session had locks when txn ended, and has not given all of those up since.
@@ -193,8 +201,8 @@ func (k *Keeper) NewLocks(session *txn.Txn) *Locks {
 // unlock releases l.mu after a change of the counts. The guard of locks that were lost stays, so that no commit passes.
 func (l *Locks) unlock() {
 	defer l.mu.Unlock()
-	switch {
-	case !l.holdsAny():
+	switch l.holds.Store(l.holdsAny()); {
+	case !l.holds.Load():
 		l.session.Unguard(l.lost)
 		l.lost = false
 	case l.txn != nil:
@@ -203,16 +211,24 @@ func (l *Locks) unlock() {
 }
 
 func (l *Locks) holdsAny() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(l.held)), func(count int) bool { return count > 0 })
+	for _, count := range l.held {
+		if count > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or the LockTimeout has passed.
 // The options are the session's.
 func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
+	if err := l.Confirm(ctx); err != nil {
+		return false, err
+	}
 	l.mu.Lock()
 	defer l.unlock()
-	if err := l.confirm(); err != nil {
-		return false, err
+	if l.txn == nil && l.holdsAny() {
+		return false, errLost
 	}
 	if _, has := l.held[lock]; has && l.txn != nil {
 		l.held[lock]++
@@ -223,45 +239,102 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 	if len(l.held) == maxLocks {
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
+	if wait {
+		err := l.await(ctx, o, lock)
+		return err == nil, err
+	}
+	defer l.closeIfIdle()
+	return l.try(ctx, o, lock)
+}
+
+// await tries until it has the lock.
+func (l *Locks) await(ctx context.Context, o txn.Options, lock Lock) error {
+	waiting := ctx
+	if o.LockTimeout > 0 {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeoutCause(ctx, o.LockTimeout, errLockTimeout)
+		defer cancel()
+	}
 	search := l.newSearch()
 	defer l.awaited.Store(nil)
+	if holds, _ := l.session.Holding(); !holds && len(l.held) == 0 { // or else it must take part in searches
+		leave, err := l.keeper.queues.await(waiting, lock, func() { l.awaited.Store(&awaited{lock, search.began}) })
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
-		got, err := l.try(o, lock)
-		if !got && wait && err == nil {
+		got, err := l.try(ctx, o, lock)
+		if !got && err == nil {
 			l.awaited.Store(&awaited{lock, search.began})
 			err = l.search(search, lock)
 		}
-		if len(l.held) == 0 {
-			l.close()
+		if l.closeIfIdle(); got || err != nil {
+			return err
 		}
-		switch {
-		case got || !wait || err != nil:
-			return got, err
-		case o.LockTimeout > 0 && time.Since(search.began) > o.LockTimeout:
-			return false, sqlerr.New("55P03", "canceling statement due to lock timeout")
-		}
-		if !alarm.Sleep(ctx, pause) {
-			return false, context.Cause(ctx)
+		if !alarm.Sleep(waiting, pause) {
+			return context.Cause(waiting)
 		}
 	}
 }
 
-func (l *Locks) try(o txn.Options, lock Lock) (got bool, err error) {
-	if l.txn == nil {
-		l.open(o)
+func (l *Locks) try(ctx context.Context, o txn.Options, lock Lock) (got bool, err error) {
+	row, err := l.askFor(ctx, o, lock.call("pg_try_advisory_lock"))
+	if err != nil || row[0] != "t" {
+		return false, err
 	}
-	l.txn.SetSettings(o.Settings)
-	row, err := l.ask(lock.call("pg_try_advisory_lock"))
-	if err == nil && row[0] == "t" {
-		if len(l.held) == 0 && l.keeper.holders.Load() > maxHolders {
+	if !l.counted {
+		if l.counted = true; l.keeper.holders.Add(1) > maxHolders {
 			l.close()
 			return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may hold advisory locks at once", maxHolders)
 		}
-		l.held[lock], l.backend = 1, row[1]
-		l.lastHolder = timestamp.Max(l.lastHolder, l.txn.LastHolder())
-		return true, nil
 	}
-	return false, err
+	l.held[lock], l.backend = 1, row[1]
+	l.lastHolder = timestamp.Max(l.lastHolder, l.txn.LastHolder())
+	return true, nil
+}
+
+// askFor is ask for a session's statement. While there are no locks to lose, it ends with ctx.
+func (l *Locks) askFor(ctx context.Context, o txn.Options, s shardwire.Statement) ([]string, error) {
+	if l.txn == nil {
+		l.open(o)
+	}
+	t := l.txn
+	if t.SetSettings(o.Settings); len(l.held) > 0 {
+		return l.ask(s)
+	}
+	stop := context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })
+	row, err := l.ask(s)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		l.close()
+	}
+	return row, err
+}
+
+// Pin makes Backend known, and keeps it the same until Unpin, whichever locks come and go.
+func (l *Locks) Pin(ctx context.Context, o txn.Options) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pinned = true; l.backend != "" || len(l.held) > 0 {
+		return nil
+	}
+	row, err := l.askFor(ctx, o, shardwire.Statement{SQL: "SELECT sluice.backend_pid()"})
+	if err == nil {
+		l.backend = row[0]
+	}
+	return err
+}
+
+// Unpin follows Pin.
+func (l *Locks) Unpin() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pinned = false
+	l.closeIfIdle()
 }
 
 // Unlock undoes one Lock, and reports whether the session still had the lock. With linger, others get it only at LetGo.
@@ -285,9 +358,8 @@ func (l *Locks) release(lock Lock) (had bool) {
 		_, err := l.ask(lock.call("pg_advisory_unlock"))
 		had = err == nil
 	}
-	if delete(l.held, lock); len(l.held) == 0 {
-		l.close()
-	}
+	delete(l.held, lock)
+	l.closeIfIdle()
 	return had
 }
 
@@ -319,14 +391,26 @@ func (l *Locks) UnlockAll(linger bool) {
 	l.close()
 }
 
-// Confirm asks shard 0 whether the session's locks, if it has any, still stand.
-func (l *Locks) Confirm() error {
-	if l == nil {
+// Confirm asks shard 0 whether the session's locks, if it has any, still stand. If ctx ends
+// first the question goes on by itself, since stopping it would release them.
+func (l *Locks) Confirm(ctx context.Context) error {
+	if l == nil || !l.holds.Load() {
 		return nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.confirm()
+	answer := make(chan error, 1)
+	go func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if ctx.Err() == nil {
+			answer <- l.confirm()
+		}
+	}()
+	select {
+	case err := <-answer:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (l *Locks) confirm() error {
@@ -345,13 +429,29 @@ func (l *Locks) open(o txn.Options) {
 	l.txn = l.keeper.txns.NewTxn(nil, nil)
 	l.txn.OnProbe(l.probedThroughLocks)
 	l.txn.Begin(o)
-	l.keeper.holders.Add(1)
 }
 
 func (l *Locks) close() {
 	if l.txn != nil {
 		l.txn.Close()
 		l.txn, l.backend = nil, ""
+	}
+	l.uncount()
+}
+
+func (l *Locks) closeIfIdle() {
+	switch {
+	case len(l.held) > 0:
+	case l.pinned:
+		l.uncount()
+	default:
+		l.close()
+	}
+}
+
+func (l *Locks) uncount() {
+	if l.counted {
+		l.counted = false
 		l.keeper.holders.Add(-1)
 	}
 }
@@ -368,6 +468,7 @@ func (l *Locks) ask(s shardwire.Statement) ([]string, error) {
 			l.close()
 			return nil, errLost
 		}
+		l.backend = ""
 		if err = l.txn.Retry(err); err != nil {
 			return nil, sqlerr.From(err)
 		}

@@ -30,7 +30,15 @@ const (
 	measureEvery = 1 << 20
 	// ahead is how much of the disk the file takes before it is needed, so that work under way survives the disk's filling.
 	ahead = 32 << 20
+	// A lasting queue takes one part in lastingShare of the memory.
+	lastingShare = 16
 )
+
+var errNoRoomToKeep = func() error {
+	e := sqlerr.New("53400", "the gateway has no more room to keep rows for this session")
+	e.Hint = "Use a cursor without SCROLL and WITH HOLD, close other cursors, or give the gateway a larger --spill-size and a disk that holds it."
+	return e
+}()
 
 var (
 	smallChunks = sync.Pool{New: func() any { return new([smallChunk]byte) }}
@@ -108,6 +116,13 @@ func (b *Budget) Scarce() bool { return b.spilled.Load() > b.room.Load()/4*3 }
 
 // Ample reports whether there is room for rows that nobody has asked for yet. Those never make it Scarce.
 func (b *Budget) Ample() bool { return b.spilled.Load() <= b.room.Load()/2 }
+
+// spares reports whether a lasting queue of that size may grow. Its bytes count half again, so one alone stops at a third of the
+// disk. One of a few chunks may go on until halfway from Ample to Scarce, so that others' large ones do not stop it.
+func (b *Budget) spares(size int64) bool {
+	spilled, room := b.spilled.Load(), b.room.Load()
+	return spilled+size/2 < room/2 || size < 8*largeChunk && spilled < room/8*5
+}
 
 // Reserve takes n bytes of memory for a large transfer, if that leaves a quarter for small ones.
 func (b *Budget) Reserve(n int) bool { return b.reserve(n, b.config.Memory/4*3) }

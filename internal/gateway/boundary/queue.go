@@ -14,6 +14,8 @@ type Queue struct {
 	segments []segment
 	// head and tail are the positions of the first byte and past the last.
 	head, tail int64
+	// lasting says that a client decides how long it holds its bytes.
+	lasting bool
 }
 
 // segment is a chunk of memory or, if chunk is nil, a block of the spill file.
@@ -25,6 +27,10 @@ type segment struct {
 
 // NewQueue returns an empty Queue.
 func (b *Budget) NewQueue() Queue { return Queue{budget: b} }
+
+// NewLastingQueue returns one whose bytes stay for as long as a client likes, as a cursor's rows do. It takes little
+// memory, and only as much disk as leaves the Budget Ample for others, so no new transaction ever waits for it.
+func (b *Budget) NewLastingQueue() Queue { return Queue{budget: b, lasting: true} }
 
 // Budget returns the one that q draws on.
 func (q *Queue) Budget() *Budget { return q.budget }
@@ -48,14 +54,9 @@ func (q *Queue) Append(p []byte) error {
 
 func (q *Queue) appendSome(p []byte) (int, error) {
 	if n := len(q.segments); n == 0 || q.segments[n-1].room() == 0 {
-		s := segment{chunk: q.budget.chunk(n == 0 && len(p) <= smallChunk), from: q.tail, to: q.tail}
-		if s.chunk == nil {
-			var err error
-			if s.block, err = q.budget.block(); err != nil {
-				return 0, err
-			}
+		if err := q.grow(n == 0 && len(p) <= smallChunk); err != nil {
+			return 0, err
 		}
-		q.segments = append(q.segments, s)
 	}
 	s := &q.segments[len(q.segments)-1]
 	p = p[:min(len(p), s.room())]
@@ -70,6 +71,24 @@ func (q *Queue) appendSome(p []byte) (int, error) {
 	s.to += int64(len(p))
 	q.tail = s.to
 	return len(p), nil
+}
+
+func (q *Queue) grow(small bool) (err error) {
+	b, s := q.budget, segment{from: q.tail, to: q.tail}
+	if !q.lasting || q.Len() < b.Size()/lastingShare {
+		s.chunk = b.chunk(small)
+	}
+	switch {
+	case s.chunk != nil:
+	case q.lasting && !b.spares(q.Len()):
+		err = errNoRoomToKeep
+	default:
+		s.block, err = b.block()
+	}
+	if err == nil {
+		q.segments = append(q.segments, s)
+	}
+	return err
 }
 
 func (s *segment) room() int {

@@ -99,3 +99,26 @@ func TestInputPastItsLimitIsDropped(t *testing.T) {
 		t.Fatal("the next transaction starts incomplete")
 	}
 }
+
+func TestLastingQueuesLeaveRoomForOthers(t *testing.T) {
+	budget, piece := newBudget(t, Config{Memory: 1 << 20, Spill: 24 << 20}), make([]byte, largeChunk)
+	fill := func() int64 {
+		q := budget.NewLastingQueue()
+		var err error
+		for err == nil {
+			err = q.Append(piece)
+		}
+		if sqlerr.From(err).Code != "53400" {
+			t.Fatal(err)
+		}
+		return q.Len()
+	}
+	if size := fill(); size < 7<<20 || !budget.Ample() || !budget.Reserve(512<<10) {
+		t.Errorf("one took %d bytes, and left %+v", size, budget.Usage())
+	}
+	for fill() > 0 {
+		if budget.Scarce() {
+			t.Fatalf("many took %+v", budget.Usage())
+		}
+	}
+}

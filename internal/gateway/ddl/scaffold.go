@@ -111,7 +111,7 @@ func (c *change) keepScaffolds(owner *advisory.Locks, tables []uint32) (stop fun
 	keeper := *c
 	keeping.Go(func() {
 		for whole := true; alarm.Sleep(ctx, ownerGrace/10); {
-			if whole && owner.Confirm() == nil {
+			if whole && owner.Confirm(context.WithoutCancel(ctx)) == nil {
 				continue
 			}
 			owner.UnlockAll(false)

@@ -5,6 +5,8 @@
 // not see. So a listener gets each notification once, in the order of commits, and only when it can read all
 // that the sender wrote. One that cannot be given all of them is told so, and gets no more.
 //
+// What waits for listeners is kept once for each channel, within the gateway's budget, and each listener has its place in it.
+//
 // Run's goroutine owns the reading. Hub.mu guards the listeners.
 package notify
 
@@ -15,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/gateway/boundary"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/survey"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -47,12 +50,17 @@ type Notification struct {
 type Hub struct {
 	reader reader
 	pacer  survey.Pacer
+	budget *boundary.Budget
 
 	mu sync.Mutex
 	// wake starts the next round at once.
 	wake context.CancelFunc
-	// listeners has the listeners of each channel.
-	listeners map[string]map[*Listener]struct{}
+	// channels are those that have listeners.
+	channels map[string]*channel
+	// count numbers the notifications, in the order of their delivery.
+	count uint64
+	// stuck says that the last round has failed. Only Run's goroutine sets it.
+	stuck bool
 	// waiting are the calls that the next round answers.
 	waiting []*request
 }
@@ -61,14 +69,16 @@ type Hub struct {
 type request struct {
 	listener *Listener
 	channels []string
-	done     chan struct{}
+	// impatient says that it gives up when a round fails.
+	impatient bool
+	done      chan struct{}
 }
 
 // NewHub returns a Hub, which does nothing until it is Run.
-func NewHub(txns *txn.Manager, cluster *shards.Cluster) *Hub {
+func NewHub(txns *txn.Manager, cluster *shards.Cluster, budget *boundary.Budget) *Hub {
 	return &Hub{
 		reader: reader{txns: txns, shards: cluster.Count()}, pacer: survey.Pacer{Shards: cluster, Gather: gather},
-		wake: func() {}, listeners: map[string]map[*Listener]struct{}{},
+		budget: budget, wake: func() {}, channels: map[string]*channel{},
 	}
 }
 
@@ -77,7 +87,7 @@ func (h *Hub) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		idle, wake := context.WithCancel(ctx)
 		h.mu.Lock()
-		channels, requests := slices.Collect(maps.Keys(h.listeners)), slices.Clone(h.waiting)
+		channels, requests := slices.Collect(maps.Keys(h.channels)), slices.Clone(h.waiting)
 		h.wake = wake
 		h.mu.Unlock()
 		if len(channels) == 0 {
@@ -86,7 +96,7 @@ func (h *Hub) Run(ctx context.Context) {
 		if len(channels)+len(requests) == 0 {
 			<-idle.Done()
 		} else {
-			news, err := h.reader.read(ctx, channels)
+			news, err := h.reader.read(ctx, channels, h.stuck)
 			h.finishRound(news, requests, err)
 			h.pacer.Wait(idle, news.Round, shardwire.Notifications)
 		}
@@ -98,118 +108,51 @@ func (h *Hub) finishRound(n news, requests []*request, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err == errMissed { //nolint:errorlint // it is not wrapped
-		for _, listeners := range h.listeners {
-			for l := range listeners {
-				l.fail(errMissed)
-			}
+		for _, c := range h.channels {
+			c.fail(errMissed)
 		}
 	}
-	if err != nil {
-		return
-	}
-	for _, channel := range n.flooded {
-		for l := range h.listeners[channel] {
-			l.fail(errBacklog)
+	for _, name := range n.flooded {
+		if c := h.channels[name]; c != nil {
+			c.fail(errBacklog)
 		}
 	}
-	for _, found := range n.found {
-		for l := range h.listeners[found.Channel] {
-			l.add(found)
-		}
-	}
-	for _, r := range requests {
-		if i := slices.Index(h.waiting, r); i >= 0 {
-			h.waiting = slices.Delete(h.waiting, i, i+1)
+	h.publish(n.found, h.stuck)
+	h.stuck = err != nil
+	h.waiting = slices.DeleteFunc(h.waiting, func(r *request) bool {
+		answered := err == nil && slices.Contains(requests, r)
+		if answered {
 			r.listener.subscribe(r.channels)
+		}
+		if answered = answered || h.stuck && r.impatient; answered {
 			close(r.done)
 		}
-	}
-}
-
-// Listener is one session's subscriptions, and the notifications that wait for it.
-type Listener struct {
-	hub  *Hub
-	poke func()
-
-	channels []string
-	pending  []Notification
-	size     int
-	failure  *sqlerr.Error
-}
-
-// NewListener returns a Listener with no channels. poke is called when it has something to Take, and must not call the Hub.
-func (h *Hub) NewListener(poke func()) *Listener { return &Listener{hub: h, poke: poke} }
-
-// Catch returns once the listener has all that was committed before the call. From then on it also hears these channels.
-func (l *Listener) Catch(ctx context.Context, channels []string) error {
-	h, r := l.hub, &request{l, channels, make(chan struct{})}
-	h.mu.Lock()
-	h.waiting = append(h.waiting, r)
-	h.wake()
-	h.mu.Unlock()
-	select {
-	case <-r.done:
-		return nil
-	case <-ctx.Done():
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.waiting = slices.DeleteFunc(h.waiting, func(other *request) bool { return other == r })
-	return context.Cause(ctx)
-}
-
-// Keep drops all channels but these, and what waits on them. l may be nil.
-func (l *Listener) Keep(channels []string) {
-	if l != nil {
-		l.hub.mu.Lock()
-		defer l.hub.mu.Unlock()
-		l.keep(channels)
-	}
-}
-
-// Take returns the notifications that are waiting. After a failure there will be no more.
-func (l *Listener) Take() ([]Notification, *sqlerr.Error) {
-	l.hub.mu.Lock()
-	defer l.hub.mu.Unlock()
-	pending := l.pending
-	l.pending, l.size = nil, 0
-	return pending, l.failure
-}
-
-func (l *Listener) subscribe(channels []string) {
-	for _, channel := range channels {
-		if l.hub.listeners[channel] == nil {
-			l.hub.listeners[channel] = map[*Listener]struct{}{}
-		}
-		if _, has := l.hub.listeners[channel][l]; !has {
-			l.hub.listeners[channel][l], l.channels = struct{}{}, append(l.channels, channel)
-		}
-	}
-}
-
-func (l *Listener) keep(channels []string) {
-	l.channels = slices.DeleteFunc(l.channels, func(channel string) bool {
-		if slices.Contains(channels, channel) {
-			return false
-		}
-		if delete(l.hub.listeners[channel], l); len(l.hub.listeners[channel]) == 0 {
-			delete(l.hub.listeners, channel)
-		}
-		return true
+		return answered
 	})
-	l.pending = slices.DeleteFunc(l.pending, func(n Notification) bool { return !slices.Contains(channels, n.Channel) })
 }
 
-func (l *Listener) add(n Notification) {
-	if l.size += len(n.Payload) + overhead; l.size > maxBacklog {
-		l.fail(errBacklog)
-	} else if l.pending = append(l.pending, n); len(l.pending) == 1 {
-		l.poke()
+// publish stores a round's notifications, and wakes their listeners. Those that are late count against nobody's backlog.
+func (h *Hub) publish(found []Notification, late bool) {
+	grown := map[*channel]int64{}
+	var record []byte
+	for _, n := range found {
+		c := h.channels[n.Channel]
+		if c == nil {
+			continue
+		}
+		h.count++
+		if record = appendRecord(record[:0], h.count, n); grown[c] == 0 {
+			c.trim()
+			c.expect(h.count)
+		}
+		if err := c.log.Append(record); err != nil {
+			c.fail(sqlerr.New(sqlerr.From(err).Code, "terminating connection because the gateway has no room for its notifications"))
+		}
+		grown[c] += int64(len(record))
 	}
-}
-
-func (l *Listener) fail(reason *sqlerr.Error) {
-	l.failure = reason
-	l.keep(nil)
-	l.poke()
+	for c, size := range grown {
+		for l := range c.places {
+			l.grow(size, late)
+		}
+	}
 }

@@ -13,7 +13,14 @@ import (
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
-var readSQL = fmt.Sprintf("SELECT pg_sluice.read_notifications($1, $2, $3, %d, %d, %d)", overhead, maxBacklog, maxRead)
+// readSQL returns the query of a round. One that follows an outage takes more from each channel than a listener may otherwise lag.
+func readSQL(late bool) string {
+	each := maxBacklog
+	if late {
+		each = maxRead
+	}
+	return fmt.Sprintf("SELECT pg_sluice.read_notifications($1, $2, $3, %d, %d, %d)", overhead, each, maxRead)
+}
 
 // never is a term and an xid that no row has reached.
 const never = "4611686018427387903"
@@ -45,7 +52,7 @@ type news struct {
 }
 
 // read makes one round. If it fails, other than with errMissed, the next finds the same notifications.
-func (r *reader) read(ctx context.Context, channels []string) (n news, err error) {
+func (r *reader) read(ctx context.Context, channels []string, late bool) (n news, err error) {
 	t := survey.Begin(ctx, r.txns, r.shards)
 	defer t.Close()
 	names, _ := json.Marshal(append([]string{}, channels...)) // cannot fail
@@ -55,7 +62,7 @@ func (r *reader) read(ctx context.Context, channels []string) (n news, err error
 		Missed  bool
 		Flooded []string
 		Rows    []row
-	}](t, readSQL, func(shard int) []byte {
+	}](t, readSQL(late), func(shard int) []byte {
 		if r.seen == nil {
 			return pgwire.TextBind(never, never+":"+never+":", "[]")
 		}

@@ -32,6 +32,8 @@ type Cache struct {
 	reading  chan struct{}
 	started  atomic.Uint64
 	finished uint64
+	// forLogins, if set, is the Cache whose roles this one reads ahead of.
+	forLogins *Cache
 }
 
 // New returns a Cache that is empty until the first Refresh.
@@ -64,14 +66,15 @@ func (c *Cache) Refresh(ctx context.Context) (*catalog.Catalog, error) {
 }
 
 func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
+	if c.forLogins != nil {
+		return c.readRoles(ctx)
+	}
 	known := c.Current()
 	if known == nil {
 		known = catalog.New(0, 0, catalog.Contents{Prover: confine.Prover{}})
 	}
 	// The read waits for DDL whose commit has reached other shards already.
-	query := shardwire.Statement{
-		SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Access: shardwire.Access{}.OnlyCatalogs(),
-	}
+	query := changesSince(known, shardwire.Access{}.OnlyCatalogs())
 	messages, err := c.shards.ReadAny(ctx, query)
 	next, err := apply(known, messages, err)
 	if err != nil || next == known || next.Revision() > 1 {
@@ -80,6 +83,10 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	// Until the first DDL each shard describes itself, and one whose setup was repeated has other OIDs than shard 0.
 	messages, _, err = c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
 	return apply(known, messages, err)
+}
+
+func changesSince(known *catalog.Catalog, access shardwire.Access) shardwire.Statement {
+	return shardwire.Statement{SQL: catalog.ChangesSQL, Bind: pgwire.TextBind(strconv.FormatUint(known.Revision(), 10)), Access: access}
 }
 
 func apply(known *catalog.Catalog, messages shardwire.Rows, err error) (*catalog.Catalog, error) {

@@ -50,18 +50,48 @@ func encryptionOf(version, cipher uint16) overview.Encryption {
 }
 
 // deliver answers a Signal.
-func (srv *Server) deliver(signal overview.Signal) overview.Receipt {
+func (srv *Server) deliver(signal overview.Signal) (receipt overview.Receipt) {
+	if sender := srv.session(signal.Sender.PID); sender != nil {
+		receipt.Cleared = sender.monitor.clearToSignal(signal.Sender.Attempt)
+	}
 	s := srv.session(signal.PID)
 	switch {
 	case s == nil:
-		return overview.Receipt{}
+		return receipt
 	case s.userOID != signal.Role:
 	case signal.Terminate:
 		s.interrupt(errTerminated)
 	default:
 		s.interrupt(errCanceled)
 	}
-	return overview.Receipt{Role: s.userOID}
+	receipt.Role = s.userOID
+	return receipt
+}
+
+// No rollback takes a signal back, and a second attempt might choose another session. So code on
+// shard 0 first asks the sender's gateway, which then rules out a replay, or has already begun one.
+
+// clearToSignal reports whether that attempt is the current one.
+func (m *monitor) clearToSignal(attempt uint32) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if attempt == m.attempt {
+		m.signalled.Store(true)
+		m.justSignalled.Store(true)
+	}
+	return attempt == m.attempt
+}
+
+// settleSignals comes before the session decides on a replay. If it may make one, what is left of this attempt sends no signal.
+func (s *session) settleSignals() {
+	m := &s.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.signalled.Load() {
+		s.replay.input.Bar()
+	} else if !s.out.Exposed() {
+		m.attempt++
+	}
 }
 
 // signal interrupts a session, and reports whether there is one with that pid.
@@ -72,6 +102,7 @@ func (s *session) signal(pid string, terminate bool) (bool, error) {
 		return false, sqlerr.New("22P02", `invalid input syntax for type integer: "%s"`, pid)
 	}
 	if other := s.server.session(uint32(n)); other != nil && s.observer().oversees(other) {
+		s.monitor.signalled.Store(true)
 		s.server.deliver(overview.Signal{PID: uint32(n), Terminate: terminate, Role: other.userOID})
 		return true, nil
 	}

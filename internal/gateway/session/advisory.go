@@ -30,13 +30,27 @@ type lockHistory struct {
 func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 	s.noteLocks()
 	s.keepLocks() // or one of them could lapse, and be taken anew unnoticed
-	v := s.settings.Current
-	options := txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
-	got, err := s.locks.Lock(s.env.Context, options, lock, wait)
+	got, err := s.locks.Lock(s.env.Context, s.lockOptions(), lock, wait)
 	if got && s.inTxn {
 		s.txn.SeeCommitted(s.locks.LastHolder())
 	}
 	return got, err
+}
+
+func (s *session) lockOptions() txn.Options {
+	v := s.settings.Current
+	return txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
+}
+
+// pinLocks comes before a statement runs. One that takes session-level locks is told their backend at
+// its start, so that a try at the transaction's level can tell them from a stranger's. That lasts for the batch.
+func (s *session) pinLocks(p *plan.Plan) error {
+	if q, ok := p.Statement.(*plan.Query); !ok || !q.LocksForSession {
+		return nil
+	}
+	s.needLocks()
+	s.work.pinned = true
+	return s.locks.Pin(s.env.Context, s.lockOptions())
 }
 
 // unlock runs a call that releases locks, and returns its result.

@@ -92,10 +92,11 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 	}
 	s.user = startup.User
 	confirmed := make(chan error, 1)
+	var roles *catalog.Catalog
 	var current bool
 	go func() {
 		var err error
-		current, err = srv.confirmPasswords()
+		roles, current, err = srv.latestRoles()
 		confirmed <- err
 	}()
 	var role *catalog.Role
@@ -104,7 +105,7 @@ func (s *session) login(conn net.Conn, startup login.Startup) error {
 		if unsure = <-confirmed; unsure != nil {
 			return ""
 		}
-		role = srv.config.Schema.Current().Role(s.user)
+		role = roles.Role(s.user)
 		return verifierAt(role, time.Now())
 	})
 	if err != nil {

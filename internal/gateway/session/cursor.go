@@ -118,7 +118,11 @@ func (s *session) admitPortal(p *portal) error {
 	if q, ok := p.statement.plan.Statement.(*plan.Query); ok && q.TakesCursor && slices.ContainsFunc(s.portals, p.mentions) {
 		return sqlerr.Unsupported("Fetch its rows from the client, or open the cursor in the function.", "stored code cannot use a cursor that the client has opened")
 	}
-	return s.admit(p.statement)
+	s.monitor.justSignalled.Store(false)
+	if err := s.admit(p.statement); err != nil {
+		return err
+	}
+	return s.pinLocks(p.statement.plan)
 }
 
 // mentions reports whether another portal's name is among p's constants or parameters.
@@ -155,7 +159,7 @@ func (s *session) fetch(from *portal, f *plan.Fetch, limit int, simple bool) err
 	case simple:
 		s.replyRow(cursor.statement.row, formats)
 	case limit > 0:
-		from.rows = rows{store: s.newStore()}
+		from.rows = rows{store: s.newLastingStore()}
 		sink = from.rows.store.Append
 	}
 	s.work.sending = layout{cursor.statement, formats}

@@ -153,13 +153,16 @@ func (s *session) send(messages []byte, pass func([]byte) error) error {
 
 // encodeBody fails only for data. Names and messages make do with question marks.
 func (s *session) encodeBody(m pgwire.Message) ([]byte, error) {
-	body, sending, encode := m.Body(), s.work.sending, s.settings.Current.Charset.Encode
+	body, encode := m.Body(), s.settings.Current.Charset.Encode
 	if isASCII(body) {
 		return body, nil
 	}
 	switch m.Type() {
 	case 'E', 'N', 'S':
 		body, _ = encode(nil, body)
+	case 'A':
+		const pidSize = 4
+		body, _ = encode(bytes.Clone(body[:pidSize]), body[pidSize:])
 	case 'T':
 		out := binary.BigEndian.AppendUint16(nil, uint16(columnCount(m)))
 		for rest := body[2:]; len(rest) > 0; {
@@ -169,10 +172,11 @@ func (s *session) encodeBody(m pgwire.Message) ([]byte, error) {
 		}
 		return out, nil
 	case 'd':
-		if copyFormat(sending.statement.plan).Encoding == "" {
+		if copyFormat(s.work.sending.statement.plan).Encoding == "" {
 			return encode(nil, body)
 		}
 	case 'D':
+		sending := s.work.sending
 		var row pgproto3.DataRow
 		if err := row.Decode(body); err != nil {
 			return nil, err

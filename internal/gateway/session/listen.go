@@ -2,13 +2,11 @@ package session
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
-	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // maxChannels is how many channels a session may listen on.
@@ -46,19 +44,23 @@ func (s *session) subscribe() error {
 			s.pokeLocked()
 		})
 	}
-	return s.catch(s.tx.channels)
-}
-
-func (s *session) catch(channels []string) error {
 	ctx, cancel := context.WithTimeoutCause(s.env.Context, s.env.Patience, sqlerr.Restart("a shard is unavailable"))
 	defer cancel()
-	return s.listener.Catch(ctx, channels)
+	return s.listener.Listen(ctx, s.tx.channels)
+}
+
+// mayNotify reports whether a statement that may write may also send a notification.
+func mayNotify(p *plan.Plan) bool {
+	q, ok := p.Statement.(*plan.Query)
+	return !ok || q.Notifies || q.Calls
 }
 
 // keepChannels follows a commit. As in PostgreSQL, the session has its own notifications before its next statement.
 func (s *session) keepChannels() {
-	if s.channels = s.tx.channels; len(s.channels) > 0 && s.tx.writes > 0 {
-		_ = s.catch(nil) // or else they come later
+	if s.channels = s.tx.channels; len(s.channels) > 0 && s.tx.notifies {
+		ctx, cancel := context.WithTimeout(s.env.Context, s.env.Patience)
+		defer cancel()
+		s.listener.CatchUp(ctx)
 	}
 }
 
@@ -67,18 +69,22 @@ func (s *session) deliver() error {
 	if s.listener == nil {
 		return nil
 	}
-	s.listener.Keep(s.channels)
-	all, failure := s.listener.Take()
-	if failure != nil {
-		return fatal{failure}
-	}
-	var b []byte
-	for _, n := range all {
-		text := pgwire.AppendString(pgwire.AppendString(nil, n.Channel), n.Payload)
-		if c := s.settings.Current.Charset; c != nil {
-			text, _ = c.Encode(nil, text) // with question marks
+	mark := s.listener.Keep(s.channels)
+	for first := true; ; first = false {
+		messages, failure := s.listener.Take(mark)
+		switch {
+		case failure != nil:
+			return fatal{failure}
+		case len(messages) == 0:
+			return nil
 		}
-		b = pgwire.Append(b, 'A', append(binary.BigEndian.AppendUint32(nil, txid.Key{Session: n.Session}.PID()), text...))
+		// All but a few leave at once, or each listener would buffer its own copy.
+		err := s.send(messages, s.out.Reply)
+		if err == nil && !first {
+			err = s.out.Flush()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return s.out.Reply(b)
 }

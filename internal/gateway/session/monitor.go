@@ -41,9 +41,13 @@ type monitor struct {
 	poked atomic.Bool
 	// running is the Seq of the id by which the shards know the transaction, or zero.
 	running atomic.Uint64
+	// signalled says that the transaction may have sent a signal, and justSignalled that the statements last sent may have.
+	signalled, justSignalled atomic.Bool
 
 	mu sync.Mutex
 	activity
+	// attempt tells the work on the shards from that which a replay has left behind. Only the session writes it.
+	attempt uint32
 	// cause is the pending interruption. A fatal one is never cleared.
 	cause  error
 	cancel context.CancelCauseFunc
@@ -202,6 +206,7 @@ func (s *session) startDescribing(sql string) {
 		s.showStatement(sql, s.stopwatch.deadline)
 		return
 	}
+	s.monitor.justSignalled.Store(false)
 	s.showStatement(sql, deadlineIn(s.settings.Current.StatementTimeout))
 }
 
@@ -225,6 +230,10 @@ func (s *session) showStatement(sql string, deadline time.Time) {
 
 // endBatch shows the session as idle. As in PostgreSQL, its idle timeouts run only once it is ready for a query.
 func (s *session) endBatch(ready bool) {
+	if s.work.pinned {
+		s.work.pinned = false
+		s.locks.Unpin()
+	}
 	s.work.release()
 	s.work = nil
 	s.reader.Settle()

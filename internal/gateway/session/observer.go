@@ -62,14 +62,17 @@ func (o observer) sessionsView(name string) (records []record) {
 		record := map[string]any{"pid": int32(other.key.PID), "role": nameOf(o.catalog, other.userOID, ""), "application_name": a.application, "state": a.state()}
 		// An id is enough to abort a transaction, and a statement may hold secrets.
 		if o.oversees(other) || o.monitors() {
-			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), a.connected, a.since
+			record["client_addr"], record["connected"], record["state_change"] = other.client.String(), micro(a.connected), micro(a.since)
 			record["transaction_id"], record["query"] = o.server.ids().Format(a.id), shorten(a.query)
-			record["isolation"], record["started"], record["silent_retries"] = a.isolation, a.began, int32(a.retries)
+			record["isolation"], record["started"], record["silent_retries"] = a.isolation, micro(a.began), int32(a.retries)
 		}
 		records = append(records, record)
 	}
 	return records
 }
+
+// micro drops what PostgreSQL would round, so that a time is the same whoever prints it.
+func micro(t time.Time) time.Time { return t.Truncate(time.Microsecond) }
 
 func (a activity) state() string {
 	switch {

@@ -80,6 +80,7 @@ func (s *session) changedSetting(q *plan.Query, then *settings.Values) string {
 // noteWrite counts a statement that may write, and marks the portals whose rows it outdates.
 func (s *session) noteWrite(writer *plan.Plan) {
 	s.tx.writes++
+	s.tx.notifies = s.tx.notifies || mayNotify(writer)
 	for _, p := range s.portals {
 		if q := p.lazyQuery(); q != nil && !p.held && p.overwritten == 0 && q.Basis.WrittenBy(s.env.Catalog, writer) {
 			p.overwritten = s.tx.writes

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/schema"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
@@ -21,32 +22,42 @@ const (
 
 var errNoShardAnswers = errors.New("no shard answers")
 
-// confirmPasswords brings the cached catalog up to date, since a password may just have changed. That waits for
-// DDL whose commit is in doubt. Without any shard the cache must do, or nobody could look into the gateway then.
-func (srv *Server) confirmPasswords() (current bool, _ error) {
+// latestRoles returns a catalog with the latest roles, since a password may just have changed. That waits for a change of
+// roles whose commit is in doubt. Without any shard the cache must do, or nobody could look into the gateway then.
+func (srv *Server) latestRoles() (_ *catalog.Catalog, current bool, _ error) {
 	limited, cancel := context.WithTimeout(context.Background(), passwordPatience)
 	defer cancel()
-	ctx, giveUp := context.WithCancelCause(limited)
-	defer giveUp(nil)
+	ctx, stop := context.WithCancelCause(limited)
+	defer stop(nil)
+	found := make(chan *catalog.Catalog, 2)
+	read := func(cache *schema.Cache) {
+		for {
+			if cat, err := cache.Refresh(ctx); err == nil {
+				found <- cat
+				stop(nil)
+				return
+			}
+			if !alarm.Sleep(ctx, confirmTimeout) {
+				return
+			}
+		}
+	}
 	defer time.AfterFunc(confirmTimeout, func() {
 		asking, cancel := context.WithTimeout(ctx, silentShards)
 		defer cancel()
-		if !srv.config.Shards.AnotherServes(asking) {
-			giveUp(errNoShardAnswers)
+		if srv.config.Shards.AnotherServes(asking) {
+			read(srv.roles)
+		} else {
+			stop(errNoShardAnswers)
 		}
 	}).Stop()
-	for {
-		if _, err := srv.config.Schema.Refresh(ctx); err == nil {
-			return true, nil
-		}
-		if !alarm.Sleep(ctx, confirmTimeout) {
-			break
-		}
+	switch read(srv.config.Schema); {
+	case len(found) > 0:
+		return <-found, true, nil
+	case errors.Is(context.Cause(ctx), errNoShardAnswers):
+		return srv.config.Schema.Current(), false, nil
 	}
-	if errors.Is(context.Cause(ctx), errNoShardAnswers) {
-		return false, nil
-	}
-	return false, sqlerr.New("57P03", "the latest passwords cannot be read yet: a change of the schema may be in doubt")
+	return nil, false, sqlerr.New("57P03", "the latest passwords cannot be read yet: a change of roles may be in doubt")
 }
 
 // verifierAt returns what a password must match at the given time, or nothing if none can.

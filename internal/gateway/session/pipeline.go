@@ -44,6 +44,8 @@ type workspace struct {
 	ended bool
 	// asked says that the batch has tried to refresh the catalog, and confirmed that it could.
 	asked, confirmed bool
+	// pinned says that it has pinned the session's advisory locks.
+	pinned bool
 	// parsed are statements of this batch that were unsure.
 	parsed []*statement
 	queue  []step
@@ -182,7 +184,7 @@ func (s *session) runSome(steps []step, alone, thenCommit bool) (done int, err e
 	thenCommit = thenCommit && s.settings.Current.Charset == nil && s.tx.postponed == nil
 	s.startStatement(first.portal.statement.text, first.number)
 	s.work.speakFor(first.portal)
-	if err := s.locks.Confirm(); err != nil {
+	if err := s.locks.Confirm(s.env.Context); err != nil {
 		return 0, err
 	}
 	if err := s.revalidate(first.portal.statement); err != nil {

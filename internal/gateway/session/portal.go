@@ -83,6 +83,11 @@ func (p *portal) errCannotRun() error {
 
 // read has take read from a started portal. Only a refusal that has left it in its place spares it.
 func (s *session) read(p *portal, take func() error) error {
+	if p.busy() {
+		if err := s.pinLocks(p.statement.plan); err != nil {
+			return err
+		}
+	}
 	taken, drained := p.rows.taken, p.rows.drained
 	err := s.watchPortal(p, take)
 	if err != nil && (p.rows.taken != taken || p.rows.drained != drained || sqlerr.From(err).Code != sqlerr.CodeUnsupported) {
@@ -179,7 +184,7 @@ func (s *session) settlePortals() error {
 		switch {
 		case !p.busy():
 		case p.hold:
-			err = s.watchPortal(p, func() error { return s.store(&p.rows) })
+			err = s.watchPortal(p, func() error { return p.rows.storeIn(s.newLastingStore) })
 		default:
 			err = p.rows.close()
 		}
@@ -209,7 +214,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 	p.started, p.writes, p.settings = true, s.tx.writes, s.settings.Current
 	p.rows = rows{run: s.server.executor.Start(&s.env, []execute.Statement{work}, thenCommit)}
 	if p.scrolls {
-		p.rows.back = &scrollback{rows: s.newStore(), ends: s.newStore()}
+		p.rows.back = &scrollback{rows: s.newLastingStore(), ends: s.newLastingStore()}
 	}
 	err := p.rows.run.Err()
 	if err == nil && !p.rows.run.Want(0) {
@@ -225,7 +230,7 @@ func (s *session) start(p *portal, formats pgwire.Formats, portion int, pauses, 
 // stopsWriting reports whether a step's limit keeps a SELECT from doing, for further rows, what would outlast its transaction.
 func (st *step) stopsWriting() bool {
 	q, ok := st.portal.statement.plan.Statement.(*plan.Query)
-	return ok && st.limit > 0 && !st.portal.whole && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws())
+	return ok && st.limit > 0 && !st.portal.whole && q.Locking > int64(st.limit) && (q.Modifies || q.Stores || q.Access.Draws() || q.LocksForSession || q.Signals)
 }
 
 // runLimited runs the first Execute of a portal, with a row limit.
@@ -236,8 +241,10 @@ func (s *session) runLimited(st *step, thenCommit bool) error {
 	lazy := st.stopsWriting()
 	whole := !isQuery || p.whole || q.Modifies && !lazy
 	err := s.start(p, p.formats, st.limit, lazy || !whole && !thenCommit, whole && thenCommit)
-	if err == nil && whole {
-		err = s.store(&p.rows)
+	if err == nil && whole && thenCommit { // the portal ends with the batch
+		err = p.rows.storeIn(s.newStore)
+	} else if err == nil && whole {
+		err = p.rows.storeIn(s.newLastingStore)
 	}
 	if err != nil {
 		return err

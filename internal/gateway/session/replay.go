@@ -178,7 +178,7 @@ func (s *session) nextMessage() (pgwire.Message, error) {
 
 func (s *session) reread() (pgwire.Message, error) {
 	r := &s.replay
-	m, err := readMessages(r.input, r.next, 0)
+	m, err := pgwire.ReadAt(r.input, r.next, 0)
 	if err != nil {
 		return nil, fatal{sqlerr.From(err)}
 	}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"io"
 	"math"
 	"slices"
 
@@ -40,7 +39,7 @@ func (r *rows) untouched() bool {
 func (r *rows) fill() (err error) {
 	for len(r.pending) == 0 && err == nil {
 		if r.run == nil {
-			r.pending, err = readMessages(r.store, r.offset, storeReadSize)
+			r.pending, err = pgwire.ReadAt(r.store, r.offset, storeReadSize)
 			r.offset += int64(len(r.pending))
 			continue
 		}
@@ -101,18 +100,24 @@ func (r *rows) close() error {
 }
 
 // newStore returns a buffer, within the gateway's budget, that is freed when no portal can need it.
-func (s *session) newStore() *boundary.Queue {
-	q := s.server.config.Budget.NewQueue()
+func (s *session) newStore() *boundary.Queue { return s.own(s.server.config.Budget.NewQueue()) }
+
+// newLastingStore is newStore for rows that the client may leave there while it is idle.
+func (s *session) newLastingStore() *boundary.Queue {
+	return s.own(s.server.config.Budget.NewLastingQueue())
+}
+
+func (s *session) own(q boundary.Queue) *boundary.Queue {
 	s.stores = append(s.stores, &q)
 	return &q
 }
 
-// store fetches all of r's rows from the shards.
-func (s *session) store(r *rows) error {
+// storeIn fetches all of r's rows from the shards.
+func (r *rows) storeIn(newStore func() *boundary.Queue) error {
 	if r.run == nil {
 		return nil
 	}
-	q := s.newStore()
+	q := newStore()
 	for {
 		if err := q.Append(r.pending); err != nil {
 			return err
@@ -132,7 +137,7 @@ func (s *session) store(r *rows) error {
 func (s *session) storeArrived() error {
 	for _, p := range s.portals {
 		if p.busy() && !p.failed && p.rows.run.Arrived() {
-			if err := s.store(&p.rows); err != nil {
+			if err := p.rows.storeIn(s.newStore); err != nil {
 				p.fail()
 				return err
 			}
@@ -150,24 +155,4 @@ func (s *session) freeStores() {
 		q.Truncate(0)
 		return true
 	})
-}
-
-// readMessages returns, in new memory, the whole messages that lie within size bytes of offset, and at least one.
-func readMessages(source io.ReaderAt, offset int64, size int) ([]byte, error) {
-	b := make([]byte, max(size, pgwire.HeaderSize))
-	n, err := source.ReadAt(b, offset)
-	if n < pgwire.HeaderSize {
-		return nil, err
-	}
-	if first := pgwire.Size(b); first > n {
-		b = make([]byte, first)
-		if n, err = source.ReadAt(b, offset); n < first {
-			return nil, err
-		}
-	}
-	rest := b[:n]
-	for m, after := pgwire.Cut(rest); m != nil; m, after = pgwire.Cut(rest) {
-		rest = after
-	}
-	return b[:n-len(rest)], nil
 }

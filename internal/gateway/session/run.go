@@ -189,7 +189,9 @@ func (s *session) answer(p *portal, limit int, simple bool) error {
 
 // giveRows makes these values the result of a portal whose statement has been described.
 func (s *session) giveRows(p *portal, values [][]any, tag string, limit int, simple bool) error {
-	messages, err := encodeRows(p.statement.row, p.formats, values)
+	p.carried = p.formats
+	s.spellTimes(p, values)
+	messages, err := encodeRows(p.statement.row, p.carried, values)
 	if err != nil {
 		return err
 	}

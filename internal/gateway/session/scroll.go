@@ -54,7 +54,7 @@ func (b *scrollback) reversed(into *boundary.Queue, first, n int64) error {
 		if err != nil {
 			return err
 		}
-		row, err := readMessages(b.rows, at.offset, 0)
+		row, err := pgwire.ReadAt(b.rows, at.offset, 0)
 		if err = cmp.Or(err, into.Append(row)); err != nil {
 			return err
 		}

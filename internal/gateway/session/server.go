@@ -111,6 +111,7 @@ type Server struct {
 	ddl      *ddl.Runner
 	locks    *advisory.Keeper
 	hub      *notify.Hub
+	roles    *schema.Cache
 	feed     *feed.Feed
 	plans    plan.Cache
 	holds    *plan.Holds
@@ -142,8 +143,9 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	config.Limits.Sessions = sessions
 	srv := &Server{
 		config: config, executor: execute.New(config.Shards, config.Limits.StatementTokens), ddl: ddl.NewRunner(config.Txns),
+		roles:    config.Schema.Roles(),
 		locks:    advisory.NewKeeper(config.Txns),
-		hub:      notify.NewHub(config.Txns, config.Shards),
+		hub:      notify.NewHub(config.Txns, config.Shards, config.Budget),
 		feed:     feed.New(feed.Config{Txns: config.Txns, Shards: config.Shards, Oracle: config.Oracle, Schema: config.Schema, Limit: config.SlotLag}),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),

@@ -246,6 +246,7 @@ func (s *session) recover(cause error) error {
 		cause = s.abandonReplay()
 	case s.inTxn:
 		s.keepLocks()
+		s.settleSignals()
 		outdated := txn.IsOutdated(cause)
 		if cause = s.txn.Retry(cause); outdated {
 			_ = s.fetchCatalog() // or the next run would fail at the same step

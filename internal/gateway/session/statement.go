@@ -178,6 +178,9 @@ func (s *session) fetchCatalog() error {
 
 // catchUp is called, for the given time in a row, after a shard has refused the catalog's version.
 func (s *session) catchUp(tries int) error {
+	if s.monitor.justSignalled.Load() { // a shard may refuse it after the statement has run
+		return txn.RestartOutdated()
+	}
 	refresh := s.refresh
 	if s.tx.private != nil {
 		refresh = s.carryTemporary

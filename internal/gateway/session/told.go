@@ -39,7 +39,7 @@ func (s *session) needsOwnText(p *portal) bool {
 
 // Session returns what sluice.session_value reads on a shard.
 func (h host) Session() string {
-	values := map[string]string{"pid": strconv.Itoa(int(h.key.PID))}
+	values := map[string]string{"pid": strconv.Itoa(int(h.key.PID)), "attempt": strconv.Itoa(int(h.monitor.attempt))}
 	for _, name := range routine.SessionSettings {
 		values[name] = h.Setting(name)
 	}

@@ -50,7 +50,9 @@ type transaction struct {
 	// statements counts those that have succeeded on the shards.
 	statements int
 	// writes counts the statements that may have written.
-	writes     int
+	writes int
+	// notifies says that one of those may have sent a notification.
+	notifies   bool
 	savepoints []savepoint // shared with a checkpoint, so never changed in place
 	// channels are those that the session listens on after a commit. They are never changed in place.
 	channels []string
@@ -145,7 +147,7 @@ func (s *session) commit() error {
 	s.tx.ending = true
 	// A commit that travelled with its statements had the advisory locks confirmed before those.
 	if err = s.settlePortals(); err == nil && !ran && s.tx.writes > 0 {
-		err = s.locks.Confirm()
+		err = s.locks.Confirm(s.env.Context)
 	}
 	if err == nil && s.inTxn {
 		err = s.server.executor.CheckDeferred(&s.env)
@@ -209,6 +211,8 @@ func (s *session) end() {
 	s.returnLocks(0)
 	s.dropPortals(0)
 	s.tx = transaction{}
+	s.monitor.signalled.Store(false)
+	s.monitor.justSignalled.Store(false)
 	s.adopt()
 }
 

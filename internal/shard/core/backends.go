@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/waits"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	flowWindow       = 50 * time.Millisecond
 	// roleMinimum is how many backends a role can count on, however many other roles keep.
 	roleMinimum = 4
+	// KeepersPerBackend is how many sessions may hold advisory locks for each of the clients' backends. They keep
+	// backends of their own, for as long as they like, so they must not count among those that transactions need.
+	KeepersPerBackend = 3
 )
 
 // class ranks demands for a backend. Each leaves a part of the backends to those before it.
@@ -133,7 +137,10 @@ func (b *Branch) classify() class {
 // takeShare reports whether b may have a backend now. If not it waits, or it fails with the Failure returned.
 func (c *Core) takeShare(b *Branch) (bool, *Failure) {
 	r := b.Request
-	if b.share.held || r.Role == "" { // the superuser has backends of its own
+	switch keeps := r.Flags.Has(shardwire.SessionLocks); {
+	case keeps && r.Attempt.PID() != 0 && !b.txn.open && len(c.keepers) > KeepersPerBackend*c.shares.size: // DDL's have no pid
+		return false, failed(sqlerr.CodeOverloaded, "too many sessions of the cluster hold advisory locks")
+	case b.share.held, keeps, r.Role == "": // those two have backends of their own
 		return true, nil
 	}
 	if b.wait.On.Kind != waits.Backend {

@@ -99,7 +99,7 @@ func (o *lookout) askShard(ctx context.Context, shard int, report *overview.Shar
 func (o *lookout) signal(ctx context.Context, s overview.Signal) (receipt overview.Receipt, _ error) {
 	answers, err := askGateways[overview.Receipt](ctx, o.topology, s.Question())
 	for _, answer := range answers {
-		receipt = cmp.Or(receipt, answer)
+		receipt.Role, receipt.Cleared = cmp.Or(receipt.Role, answer.Role), receipt.Cleared || answer.Cleared
 	}
 	return receipt, err
 }

@@ -198,7 +198,7 @@ func (t *term) rotateHolders() {
 		for _, h := range dropped {
 			t.holding.Put(h.backend)
 		}
-		for _, p := range []*pool.Pool{t.clients, t.internal, t.finishing, t.holding} {
+		for _, p := range []*pool.Pool{t.clients, t.locking, t.internal, t.finishing, t.holding} {
 			p.Shrink()
 		}
 	}

@@ -131,6 +131,8 @@ func (b *branch) getBackend() *core.Failure {
 		return nil
 	case r.Role == "":
 		b.pool = t.internal
+	case r.Flags.Has(shardwire.SessionLocks):
+		b.pool = t.locking
 	default:
 		b.pool = t.clients
 	}

@@ -52,7 +52,7 @@ type Config struct {
 	Secret   secret.Secret
 	// Retention is how long outcomes can be looked up.
 	Retention time.Duration
-	// MaxBackends bounds the backends that run clients' statements. The node needs up to 60 more.
+	// MaxBackends bounds the backends that run clients' statements. The node needs up to 64 more, beside those for advisory locks.
 	MaxBackends int
 	// Spares are the backends that the member has kept as a standby.
 	Spares *warmup.Spares

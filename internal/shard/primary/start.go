@@ -25,6 +25,8 @@ const (
 	internalBackends  = 8
 	finishingBackends = 32
 	dbBackends        = 8
+	// ddlKeepers are left for the advisory locks of DDL, however many sessions hold some.
+	ddlKeepers = 4
 )
 
 // clientDefaults outrank whatever a role has made its own default. Outside the
@@ -47,6 +49,7 @@ func (t *term) start() error {
 	server := &pool.Server{Dial: t.Dial, DataDir: t.DataDir, Database: database}
 	t.token = t.config.Secret.Derive("shard token")
 	t.clients = pool.New(t.ctx, server, t.config.MaxBackends, clientDefaults)
+	t.locking = pool.New(t.ctx, server, core.KeepersPerBackend*t.config.MaxBackends+ddlKeepers, clientDefaults)
 	t.internal = pool.New(t.ctx, server, internalBackends, clientDefaults)
 	t.finishing = pool.New(t.ctx, server, finishingBackends, nil)
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestIdleHoldersCostOthersNothing(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{
+		Shards: 1, Gateways: 1, ShardFlags: []string{"--max-backends=4"}, GatewayFlags: []string{"--buffer-size=1MiB", "--spill-size=16MiB"},
+	})
+	other := c.Session(t, 0)
+	other.Run("create table work (n int)")
+	works := func() { other.RunEach("begin", "insert into work values (1)", "commit") }
+
+	t.Run("advisory locks", func(t *testing.T) {
+		for key := range 12 {
+			c.Session(t, 0).Run("select pg_advisory_lock(%d)", key)
+		}
+		c.Session(t, 0).Fails("53300", "select pg_advisory_lock(12)")
+		works()
+	})
+	const rows = "select n, repeat('x', 1000) from generate_series(1, %d) n"
+	t.Run("a held cursor", func(t *testing.T) {
+		s := c.Session(t, 0)
+		s.Fails("53400", fmt.Sprintf("declare c cursor with hold for "+rows, 14000))
+		s.Run("declare c cursor with hold for "+rows, 4000)
+		works()
+		s.Want("MOVE 4000", "move all in c")
+		s.Run("close c")
+	})
+	t.Run("a cursor that can scroll", func(t *testing.T) {
+		s := c.Session(t, 0)
+		s.Run("begin; declare c scroll cursor for "+rows, 14000)
+		s.Want("MOVE 13900", "move 13900 in c")
+		works()
+		s.Fails("53400", "savepoint s; fetch prior from c")
+		s.Fails("55000", "rollback to s; fetch c")
+		s.Run("rollback")
+	})
+	t.Run("a hung shard", func(t *testing.T) {
+		holder, taker := c.Session(t, 0), c.Session(t, 0)
+		other.Await("0", "select count(*) from pg_locks where locktype = 'advisory'")
+		for _, s := range []testcluster.Session{holder, taker} {
+			s.RunEach("set statement_timeout = '100ms'", "set sluice.retry_timeout = '1h'")
+		}
+		testcluster.Eventually(t, "a lock is taken in time", func() bool {
+			_, err := holder.Try("select pg_advisory_lock(1)")
+			return err == nil
+		})
+		testcluster.Check(t, c.Signal(c.Primary(t, 0).Name, syscall.SIGSTOP))
+		defer func() { testcluster.Check(t, c.Signal("shard-0-a", syscall.SIGCONT)) }()
+		holder.Fails("57014", "select 1")
+		taker.Fails("57014", "select pg_advisory_lock(1)")
+	})
+}
+
+func TestWaitersForALockAreNotItsHolders(t *testing.T) {
+	const waiters = 100
+	holder := connect(t, 0)
+	holder.Run("select pg_advisory_lock(7801)")
+	var all sync.WaitGroup
+	for range waiters {
+		s := connect(t, 0)
+		all.Go(func() {
+			if _, err := s.Try("select pg_advisory_lock(7801); select pg_advisory_unlock(7801)"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	holder.Await(fmt.Sprint(waiters), "select count(*) from pg_locks where objid = 7801 and not granted")
+	holder.Run("select pg_advisory_unlock(7801)")
+	all.Wait()
+}
+
+func TestATryBesideALockOfTheSameStatement(t *testing.T) {
+	s := connect(t, 0)
+	s.Want("t|t", "select pg_try_advisory_lock(7901), pg_try_advisory_xact_lock(7902)")
+	s.Run("select pg_advisory_unlock_all()")
+	if got, err := s.Try("select pg_try_advisory_lock(7901), pg_try_advisory_xact_lock(7901)"); testcluster.SQLState(err) != "0A000" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
