@@ -36,4 +36,4 @@ My first guess was that this would refuse little. In pgvector 0.8.1 it refuses n
 
 ## Open
 
-`sluice import` refuses a database with an extension's table, and so one with PostGIS. Each shard runs the script by itself, so one that stores random values or the time would leave different copies.
+`sluice import` refuses a database with an extension's table, and so one with PostGIS. Each shard runs the script by itself, so one that stores random values or the time [is refused](bugs/extension-splits-reference-copies.md).

@@ -35,7 +35,7 @@ type function struct {
 var lent = []string{"pg_sluice.runner", "pg_sluice.stepper", "pg_sluice.passes"}
 
 // harmless matches the start of the commands that may be built at run time. They plan no query, and evaluate none of a user's expressions.
-var harmless = regexp.MustCompile(`^'\s*(LOCK|TRUNCATE|GRANT|REVOKE|DROP|DEALLOCATE|REINDEX|SET CONSTRAINTS|ALTER (INDEX|SEQUENCE|PUBLICATION|MATERIALIZED VIEW)|` +
+var harmless = regexp.MustCompile(`^'\s*(LOAD|LOCK|TRUNCATE|GRANT|REVOKE|DROP|DEALLOCATE|REINDEX|SET CONSTRAINTS|ALTER (INDEX|SEQUENCE|PUBLICATION|MATERIALIZED VIEW)|` +
 	`ALTER TABLE (ONLY )?%s (RESET|DISABLE|DROP|ALTER ctid)|CREATE (TRIGGER|TABLE sluice\.|VIEW sluice\.|FUNCTION))`)
 
 // excuses says why a function is a leaf all the same, by its name and the rule that it seems to break.
@@ -49,24 +49,26 @@ var excuses = map[string]string{
 	"pg_sluice.as_owner fetches":                      "likewise",
 	"sluice.run_as_owner builds a statement":          "it reads its own view, which a restricted operation has filled",
 	"pg_sluice.step builds a statement":               "it calls a function of the role's, and puts the path back",
-	"pg_sluice.write_lines runs a user's code":        "only for a twin that is the superuser's",
 	"sluice.install_extension builds a statement":     "the users' names are hidden from the script",
 
 	// These are on Sluice's own tables, the catalogs or sequences.
-	"pg_sluice.bind_stored builds a statement": "it updates a catalog",
-	"sluice.become_shard builds a statement":   "it calls Sluice's functions",
-	"sluice.compile_layout builds a statement": "it defines Sluice's functions",
-	"sluice.change_ranges builds a statement":  "it writes a key's entries",
-	"sluice.hold_keys builds a statement":      "likewise",
-	"sluice.reserve_keys builds a statement":   "likewise",
-	"sluice.watch_key builds a statement":      "it makes their table",
-	"sluice.next_values builds a statement":    "it reads a sequence",
-	"sluice.read_sequence builds a statement":  "likewise",
-	"sluice.field_types builds a statement":    "the superuser gives it only an empty row",
+	"pg_sluice.bind_stored builds a statement":     "it updates a catalog",
+	"sluice.become_shard builds a statement":       "it calls Sluice's functions",
+	"sluice.compile_layout builds a statement":     "it defines Sluice's functions",
+	"sluice.change_ranges builds a statement":      "it writes a key's entries",
+	"sluice.hold_keys builds a statement":          "likewise",
+	"sluice.reserve_keys builds a statement":       "likewise",
+	"sluice.write_twin_entries builds a statement": "it writes their twin",
+	"sluice.watch_key builds a statement":          "it makes their table",
+	"sluice.next_values builds a statement":        "it reads a sequence",
+	"sluice.read_sequence builds a statement":      "likewise",
+	"sluice.field_types builds a statement":        "the superuser gives it only an empty row",
 
 	// These are commands whose first words the rule does not see.
 	"pg_sluice.add_relocation_trigger builds a statement": "it makes a trigger",
 	"pg_sluice.create_hashing_trigger builds a statement": "likewise",
+	"pg_sluice.copy_index builds a statement":             "it indexes an empty table by a constant",
+	"pg_sluice.open_window builds a statement":            "it makes a view, which only the owner plans",
 	"pg_sluice.make_twin builds a statement":              "it drops columns, and indexes an empty table",
 	"sluice.align_indexes builds a statement":             "it renames or drops indexes",
 	"sluice.catch_up builds a statement":                  "PostgreSQL builds an index as its owner, and a key has no constant with a check",

@@ -75,6 +75,7 @@ var reasons = map[string]string{
 
 	"backend_session_lock_shared": "it is pg_advisory_lock_shared",
 
+	"library_settings":   "a call of an extension's function loads its library too",
 	"changing":           "it tells of the caller's own transaction",
 	"is_uncommitted":     "it tells only whether a guessed transaction is writing a row in a guessed place",
 	"refuse_role_change": "it can only fail the caller's own statement",

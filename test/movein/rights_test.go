@@ -27,3 +27,25 @@ func TestAnImportRunsNoCodeAsTheOldServersSuperuser(t *testing.T) {
 	out, _ := m.command("--compare").CombinedOutput()
 	testcluster.KnownBug(t, "import-writes-with-its-own-rights", strings.Contains(string(out), "ran as the superuser"))
 }
+
+func TestTheClusterTakesNoLargeObjectAfterTheWayBack(t *testing.T) {
+	m, _, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "")
+	m.must("--switch")
+	m.must("--back")
+	cluster.Fails("25006", "SELECT lo_from_bytea(0, 'x')", "DO $$BEGIN PERFORM lo_create(0); END$$")
+	m.must("--finish")
+	cluster.Want("77", "SELECT lo_create(77)")
+}
+
+func TestASwitchThatTheClusterRefusesLetsTheWritesGoOn(t *testing.T) {
+	m, old, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "")
+	process, wait := m.until("following the old server")
+	testcluster.Check(t, process.Kill())
+	wait()
+	cluster.Run("ALTER TABLE sluice_import.state ADD CONSTRAINT stuck CHECK (phase !~ '^switched')")
+	m.fails("--switch", "stuck")
+	old.Run("INSERT INTO t VALUES (1)")
+	cluster.Run("ALTER TABLE sluice_import.state DROP CONSTRAINT stuck")
+	m.must("--switch")
+	cluster.Want("1", "TABLE t")
+}

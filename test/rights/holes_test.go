@@ -129,11 +129,11 @@ func TestAnExtensionsScriptFindsNoNamesakes(t *testing.T) {
 func TestOnlySluiceChangesTheWaysIntoItsRights(t *testing.T) {
 	s := newScene(t, testcluster.Options{})
 	personnel := s.newRole("personnel", "CREATEROLE")
-	personnel.RunEach("CREATE USER feeder", "CREATE ROLE feeders", "CREATE USER helper")
-	s.admin.Run("CREATE USER backup IN ROLE sluice; CREATE ROLE replica REPLICATION; GRANT replica TO feeders; GRANT backup TO helper")
+	personnel.RunEach("CREATE USER feeder", "CREATE ROLE feeders")
+	s.admin.Run("CREATE USER backup IN ROLE sluice; CREATE ROLE replica REPLICATION; GRANT replica TO feeders")
 	personnel.Fails("42501", "GRANT sluice TO personnel", "GRANT backup TO personnel", "GRANT replica TO personnel", "GRANT feeders TO feeder", "ALTER GROUP sluice ADD USER feeder",
-		"CREATE ROLE accomplice IN ROLE sluice", "CREATE ROLE accomplice IN ROLE helper", "ALTER ROLE backup PASSWORD 'known'", "ALTER ROLE helper PASSWORD 'known'", "ALTER ROLE feeders LOGIN",
-		"ALTER ROLE sluice SET search_path = trap", "ALTER ROLE sluice RENAME TO former", "DROP ROLE helper", "REVOKE sluice FROM backup")
+		"CREATE ROLE accomplice IN ROLE sluice", "CREATE ROLE accomplice IN ROLE backup", "ALTER ROLE backup PASSWORD 'known'", "ALTER ROLE feeders LOGIN",
+		"ALTER ROLE sluice SET search_path = trap", "ALTER ROLE sluice RENAME TO former", "DROP ROLE feeders", "REVOKE sluice FROM backup")
 	personnel.RunEach("ALTER ROLE feeder PASSWORD 'other'", "CREATE ROLE staff ROLE feeder", "ALTER ROLE personnel PASSWORD 'other'", "DROP ROLE staff")
 
 	s.admin.Run("GRANT tenant TO backup")

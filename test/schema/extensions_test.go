@@ -47,3 +47,29 @@ func TestAllowedExtensions(t *testing.T) {
 		t.Errorf("a member without an allowed extension ended with %v: %s", err, out)
 	}
 }
+
+func TestAnExtensionsSettingsAreKnownOnEveryBackend(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("SET app.size = 60", "CREATE EXTENSION pg_trgm")
+	s.Fails("22023", "SET pg_trgm.similarity_threshold = 60", "SELECT set_config('pg_trgm.word_similarity_threshold', 'high', false)", "ALTER ROLE sluice SET pg_trgm.similarity_threshold = 60")
+	s.RunEach("SET app.size = 61", "ALTER ROLE sluice SET pg_trgm.similarity_threshold = 0.5", "ALTER DATABASE sluice SET pg_trgm.word_similarity_threshold = 0.25")
+	c.Session(t, 0).Want("0.5|0.25", "SELECT show_limit(), current_setting('pg_trgm.word_similarity_threshold')")
+	s.Want("0.75", "SET pg_trgm.similarity_threshold = 0.750; SHOW pg_trgm.similarity_threshold")
+}
+
+// No module of PostgreSQL's fills a table, so an event trigger of the superuser's goes on with the script.
+func TestAnExtensionMustGiveAllShardsTheSameRows(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, ShardFlags: []string{"--extension=bloom"}})
+	store := func(value string) {
+		for shard := range 2 {
+			testcluster.Dial(t, c.SocketDSN(c.Primary(t, shard))).Run(`CREATE OR REPLACE FUNCTION pg_sluice.salt() RETURNS event_trigger LANGUAGE plpgsql AS
+				$$BEGIN CREATE TABLE public.salts AS SELECT %s AS salt; ALTER EXTENSION bloom ADD TABLE public.salts; END$$; DROP EVENT TRIGGER IF EXISTS salt;
+				CREATE EVENT TRIGGER salt ON ddl_command_end WHEN tag IN ('CREATE EXTENSION') EXECUTE FUNCTION pg_sluice.salt()`, value)
+		}
+	}
+	store("random()")
+	c.Session(t, 0).Fails("0A000", "CREATE EXTENSION bloom")
+	store("0.5")
+	c.Session(t, 0).Run("CREATE EXTENSION bloom")
+}

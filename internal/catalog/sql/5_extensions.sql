@@ -104,3 +104,24 @@ BEGIN
     END IF;
   END LOOP;
 END $$;
+
+-- Loads the extensions' libraries, as any call of their functions would, and lists the settings that have a dot. A backend knows no others.
+CREATE FUNCTION sluice.library_settings() RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  library text;
+BEGIN
+  FOR library IN SELECT DISTINCT probin FROM pg_proc WHERE oid >= 16384 AND probin <> '' AND pg_sluice.is_user_schema(pronamespace) LOOP
+    EXECUTE format('LOAD %L', library);
+  END LOOP;
+  RETURN (SELECT coalesce(string_agg(lower(name), ' '), '') FROM pg_show_all_settings() WHERE strpos(name, '.') > 0);
+END $$;
+
+-- Each shard has run the script by itself. This sums up what the extensions' tables hold, for the gateway to compare.
+CREATE FUNCTION sluice.extensions_rows(token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED :EXACT AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN (SELECT string_agg(sluice.run_as_owner(oid,
+      format('SELECT pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.concat(ROW(t.*)), 0)) FROM ONLY %s t', oid::regclass), 'pg_catalog'), ' ' ORDER BY oid::regclass::text)
+    FROM sluice.tables WHERE placement = 'reference'
+      AND oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e'));
+END $$;

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -54,6 +55,13 @@ func (c *change) install(i *installation) error {
 	statements := []shardwire.Statement{privileged("install_extension", i.name, i.version, i.action, i.schema, found[1])}
 	if err := c.apply(single, statements, statements); err != nil {
 		return err
+	}
+	sums, err := c.send(c.all(), privileged("extensions_rows"))
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(sums[0], func(r reply) bool { return r.value() != sums[0][0].value() }) {
+		return sqlerr.Unsupported("Have it store no random values or times, and insert those afterwards.", "the script of extension %s gives each shard other rows", i.name)
 	}
 	c.messages = noticesIn(c.messages)
 	c.setTag(i.tag)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,6 +21,10 @@ func (c *change) withHelp() (statements []shardwire.Statement, own int, err erro
 			lend = "lend_creation"
 		}
 		return []shardwire.Statement{privileged(lend, owner, "true"), c.own(), privileged(lend, owner, "false")}, 1, nil
+	}
+	// PostgreSQL leaves a setting that it does not know to a superuser.
+	if strings.Contains(cmp.Or(c.Tree.GetAlterRoleSetStmt().GetSetstmt(), c.Tree.GetAlterDatabaseSetStmt().GetSetstmt()).GetName(), ".") {
+		return []shardwire.Statement{sql("SELECT sluice.library_settings()"), c.own()}, 1, nil
 	}
 	create, alter := c.Tree.GetCreateRoleStmt(), c.Tree.GetAlterRoleStmt()
 	options := slices.Concat(create.GetOptions(), alter.GetOptions())

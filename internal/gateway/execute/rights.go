@@ -59,7 +59,15 @@ func (r *Run) program(j *job, p *plan.Plan, q *plan.Query, sizes plan.Estimator,
 		return program, err
 	}
 	caller.Restricted = true
-	return q.Spread(r.env.Context, d, caller)
+	restricted, refusal := q.Spread(r.env.Context, d, caller)
+	if refusal == nil {
+		return restricted, nil
+	}
+	// The rights may have been granted on another gateway since they were asked for.
+	if granted, err := r.askRights(program.Rights); granted || err != nil {
+		return program, err
+	}
+	return nil, refusal
 }
 
 // caller asks for a Program that goes by sizes, unless those are nil.

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/ddl"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/session/settings"
@@ -118,13 +120,23 @@ func (s *session) askValue(shard int, v *settings.Values, effect shardwire.Effec
 }
 
 // check returns the canonical form of a value. A nil value asks only whether the setting may be reset.
-func (s *session) check(name string, value *string) (string, error) {
+func (s *session) check(name string, value *string, local bool) (string, error) {
 	change := settings.Change{Login: s.user, Schema: s.env.Catalog.Version, Name: name, Reset: value == nil}
 	if value != nil {
 		change.Value = *value
 	}
 	if s.tx.private != nil {
 		change.Schema = 0
+	}
+	var err error
+	if change.OfLibrary, err = s.server.checker.OfLibrary(name, change.Schema, s.librarySettings); err != nil {
+		return "", err
+	}
+	shard := anyShard // logins check their settings, and must not depend on one
+	if name == "role" && value != nil && !local {
+		change.Schema = 0 // another gateway may just have revoked it, and the session would keep a role that no statement can use
+	} else if name == "role" {
+		shard = 0
 	}
 	return s.server.checker.Check(change, s.settings.Current, func(c settings.Change, v *settings.Values) (string, error) {
 		var value []byte
@@ -137,12 +149,20 @@ func (s *session) check(name string, value *string) (string, error) {
 				value = []byte(current)
 			}
 		}
-		shard := anyShard // logins check their settings, and must not depend on one
-		if c.Name == "role" {
-			shard = 0
+		sql := "SELECT pg_catalog.set_config($1, $2, true)"
+		if c.OfLibrary {
+			sql += " WHERE sluice.library_settings() IS NOT NULL"
 		}
-		return s.askValue(shard, v, shardwire.Writes, "SELECT pg_catalog.set_config($1, $2, true)", []byte(c.Name), value)
+		return s.askValue(shard, v, shardwire.Writes, sql, []byte(c.Name), value)
 	})
+}
+
+func (s *session) librarySettings() ([]string, error) {
+	if !slices.ContainsFunc(s.env.Catalog.UserFunctions(), func(f *catalog.Function) bool { return f.Extension != "" }) {
+		return nil, nil
+	}
+	names, err := s.askValue(anyShard, settings.Defaults, shardwire.Reads, "SELECT sluice.library_settings()")
+	return strings.Fields(names), err
 }
 
 // change sets a setting, or resets it if value is nil, and returns its new value.
@@ -160,7 +180,7 @@ func (s *session) change(name string, value *string, local bool) error {
 			return sqlerr.New("42501", "permission denied to set session authorization")
 		}
 	}
-	canonical, err := s.check(name, value)
+	canonical, err := s.check(name, value, local)
 	switch {
 	case err != nil:
 		return err

@@ -482,7 +482,7 @@ func (j *job) finish(ctx context.Context) error {
 	if err != nil || was == unbegun {
 		return err
 	}
-	if err := j.cluster.run(ctx, "SELECT sluice.suspend_triggers(false)"); err != nil {
+	if err := j.cluster.run(ctx, resumeSQL); err != nil {
 		return err
 	}
 	return j.cluster.clean(ctx, j.name)

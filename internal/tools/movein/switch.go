@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/follow"
 )
 
@@ -90,8 +91,13 @@ func letWrite(ctx context.Context, leader side) error {
 	return nil
 }
 
+const resumeSQL = "SELECT sluice.suspend_triggers(false)"
+
 func (j *job) switchOver(ctx context.Context) error {
 	err := j.sayLeftBehind(ctx)
+	if err == nil { // the cluster looks at the triggers only once they are on
+		err = errors.Join(j.cluster.run(ctx, "BEGIN; "+resumeSQL), j.cluster.run(ctx, "ROLLBACK"))
+	}
 	if err == nil {
 		err = j.cluster.dropSlot(ctx, j.name)
 	}
@@ -118,8 +124,9 @@ func (j *job) switchOver(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, letWrite(ctx, j.old))
 	}
-	// If this fails it may have committed, so only the next run can tell whether the fence may go.
-	if err := j.enter(ctx, switched, "SELECT sluice.suspend_triggers(false)"); err != nil {
+	if err := j.enter(ctx, switched, resumeSQL); client.Code(err) != "" && !passes(err) {
+		return errors.Join(err, letWrite(ctx, j.old))
+	} else if err != nil { // it may have committed, so only the next run can tell whether the fence may go
 		return err
 	}
 	j.say("writes were stopped for %v", time.Since(stopped).Round(time.Millisecond))

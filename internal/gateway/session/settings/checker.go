@@ -35,6 +35,8 @@ type Change struct {
 	Name, Value string
 	// Reset asks only whether the setting exists and may be changed.
 	Reset bool
+	// OfLibrary says that an extension's library defines the setting.
+	OfLibrary bool
 }
 
 // Backend tries a change on a real backend that has the given settings, and returns the value that it shows.
@@ -50,6 +52,9 @@ type Checker struct {
 	mu     sync.RWMutex
 	known  map[cacheKey]string
 	recent [8]*Values
+	// ofLibraries has the settings of the extensions' libraries, as of the schema version listed.
+	ofLibraries []string
+	listed      uint64
 }
 
 // Check returns the canonical form of the value that a session with the current settings asks for.
@@ -71,7 +76,7 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		return "", sqlerr.Unsupported("Draw the numbers in the application.", "the random seed cannot be set, because backends are shared")
 	case name == "application_name":
 		return printable(value), nil
-	case IsCustom(name):
+	case IsCustom(name) && !change.OfLibrary:
 		// Applications keep ids in these, too many to cache and with nothing to check.
 		return value, nil
 	}
@@ -97,6 +102,25 @@ func (c *Checker) Check(change Change, current *Values, backend Backend) (string
 		c.mu.Unlock()
 	}
 	return canonical, err
+}
+
+// OfLibrary reports whether an extension's library defines a setting. It calls list once for each version of the schema.
+func (c *Checker) OfLibrary(name string, schema uint64, list func() ([]string, error)) (_ bool, err error) {
+	if !IsCustom(name) || schema == 0 {
+		return false, nil
+	}
+	c.mu.RLock()
+	names, listed := c.ofLibraries, c.listed
+	c.mu.RUnlock()
+	if listed < schema {
+		if names, err = list(); err != nil {
+			return false, err
+		}
+		c.mu.Lock()
+		c.ofLibraries, c.listed = names, schema
+		c.mu.Unlock()
+	}
+	return slices.Contains(names, name), nil
 }
 
 // basisOf returns those of the current settings that decide whether a setting may change, and what its value means.
