@@ -270,11 +270,11 @@ func (c *Catalog) calledFootprint(far Usage) Footprint {
 
 // rewrite gives a function the body which shards should have, if that takes more than guards.
 func (c *Catalog) rewrite(f *Function, settings []string) {
-	if f.Reach == Unknown || f.layout == nil {
+	if f.Reach == Unknown && !f.ChangesSchema || f.layout == nil {
 		return
 	}
 	body := f.wanted
-	if f.Calls && f.layout() != nil {
+	if f.Calls && !f.ChangesSchema && f.layout() != nil {
 		body = c.callingBody(f, settings)
 	}
 	if body = routine.PaceLoops(body, c.loopPaces(f)); body != f.wanted {

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/sluicedb/sluice/internal/catalog/routine"
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
+)
 
 // A call's query runs to its end, where PostgreSQL would go only as far as a loop or cursor has fetched.
 
@@ -18,7 +22,7 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 		case s.Opens && c.seesQueryRun(f, s, sites):
 			paced[i] = routine.WantCursor
 		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
-			if s.Code.LocksRows && (s.Opens && f.whole.Fetches() || s.Loops && s.Leaves) {
+			if s.Code.LocksRows && (s.Opens && f.whole.Fetches() || s.Loops && (s.Leaves || c.rewritesRows(f, s, sites[i-s.Body:i]))) {
 				paced[i] = routine.WantLocks
 			}
 		case isResult:
@@ -34,7 +38,7 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 
 // loopPaces returns the argument of routine.PaceLoops for the body that shards have of f.
 func (c *Catalog) loopPaces(f *Function) (paces []routine.Pace) {
-	if !f.mayLoopAlone() && !f.Calls || f.Volatility != Volatile || f.whole.DDL || f.layout() == nil {
+	if !f.mayLoopAlone() && !f.Calls || f.Volatility != Volatile || f.layout() == nil {
 		return nil
 	}
 	sites := f.layout().Sites
@@ -69,7 +73,16 @@ func (c *Catalog) PaceBlock(body string) string {
 
 // seesFetching is seesQueryRun for a loop, and counts row locks and sequences too.
 func (c *Catalog) seesFetching(f *Function, query *routine.Site, body []routine.Site) bool {
-	return c.seesQueryRun(f, query, body) || query.Leaves && query.Code.LocksRows || c.usage(query.Code, f, nil).Draws
+	return c.seesQueryRun(f, query, body) || query.Code.LocksRows && (query.Leaves || c.rewritesRows(f, query, body)) || c.usage(query.Code, f, nil).Draws
+}
+
+// rewritesRows reports whether a loop's body may write a table of its query. A locking query skips the rows that have been written since it began.
+func (c *Catalog) rewritesRows(f *Function, query *routine.Site, body []routine.Site) bool {
+	read := c.Tables(c.withoutSequences(c.usage(query.Code, f, nil).Footprint), Reads)
+	return slices.ContainsFunc(body, func(s routine.Site) bool {
+		u := c.usage(s.Code, f, nil)
+		return u.AnyTable || read.Meets(c.Tables(u.Footprint, Writes|CallWrites))
+	})
 }
 
 // seesQueryRun takes the sites that may run between the query's rows.

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // A statement-level trigger fires on each shard that its statement comes to. Unless that makes no difference, its function begins by
@@ -71,5 +73,13 @@ func (c *Catalog) ActsFirst(w Written) bool {
 	return w.Table.Kind == Distributed && slices.ContainsFunc(w.Table.Triggers, func(t Trigger) bool {
 		f := c.functionByOID[t.Function]
 		return !t.Row && t.Before && t.On&w.Kinds != 0 && f != nil && f.Calls
+	})
+}
+
+// Crosses reports whether a foreign key across shards joins one of some tables with one of some others.
+func (c *Catalog) Crosses(some, others shardwire.Tables) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.crossings)), func(x *Crossing) bool {
+		child, parent := c.Roots(x.From.Table.OID), c.Roots(x.Parent)
+		return some.Meets(child) && others.Meets(parent) || some.Meets(parent) && others.Meets(child)
 	})
 }

@@ -10,4 +10,4 @@ Found by a model testing the fixes to stored code.
 
 **Tests.** `lone_loops.sql` and `calling_fetches.sql` in `test/sql`. The reference at first fetched ahead too, since the audit of claims runs statements in a transaction block. Scripts now have `lone:` for that.
 
-**Cost and what is left.** Such a loop over 10,000 rows takes 0.13 s in place of 0.05 s. A procedure that another calls from an exception block, or from under `SECURITY DEFINER` or a `SET` clause, fetches only the rows that it uses, where PostgreSQL fetches ahead. Code with DDL still fetches ahead.
+**Cost and what is left.** Such a loop over 10,000 rows takes 0.13 s in place of 0.05 s. A procedure that another calls from an exception block, or from under `SECURITY DEFINER` or a `SET` clause, fetches only the rows that it uses, where PostgreSQL fetches ahead.

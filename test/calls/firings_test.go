@@ -107,3 +107,13 @@ func TestForgedCuesDropNoPosts(t *testing.T) {
 	clerk.Run("INSERT INTO notes VALUES (1), (2), (3), (4), (5), (6), (7), (8) ON CONFLICT DO NOTHING")
 	owner.Want("8|36", "SELECT count(*), sum(how_many) FROM edits")
 }
+
+func TestACopysTriggerActsBeforeItsDefaults(t *testing.T) {
+	s := openBank(t, cluster)
+	s.Run(`CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM setval('outbox_id_seq', 100); RETURN NULL; END $$;
+		CREATE TRIGGER skip BEFORE INSERT ON outbox EXECUTE FUNCTION skip()`)
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n2\n3\n"), "COPY outbox (leg) FROM STDIN")
+	testcluster.Check(t, err)
+	s.Want("101; 102; 103", "SELECT id FROM outbox ORDER BY leg")
+	s.Want("104", "SELECT nextval('outbox_id_seq')")
+}

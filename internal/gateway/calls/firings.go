@@ -9,7 +9,11 @@ import (
 
 // Firings lets each statement-level trigger of one statement act once, though it fires on every shard. A BEFORE trigger
 // acts where it comes first. An AFTER trigger waits until all parts have come to it, and then acts on one, with the rows of all.
-type Firings struct{ acted map[firingID]bool }
+type Firings struct {
+	// OnlyBefore is set while a write of no rows fires the BEFORE triggers ahead of the statement.
+	OnlyBefore bool
+	acted      map[firingID]bool
+}
 
 type firingID struct{ schema, table, trigger, event string }
 
@@ -27,7 +31,7 @@ func needNotWait(stop *shardwire.Callback) bool {
 // Act reports whether the trigger at which part i waits is to act. If so it takes the Firings of the others that wait there into that part's.
 func (fs *Firings) Act(stops []*shardwire.Callback, i int) (bool, error) {
 	own := stops[i].Firing
-	if own == nil || own.Before && fs.acted[idOf(own)] {
+	if own == nil || own.Before && fs.acted[idOf(own)] || !own.Before && fs.OnlyBefore {
 		return false, nil
 	}
 	if fs.acted[idOf(own)] {

@@ -61,8 +61,12 @@ func (a *Answer) LockingSQL(cat *catalog.Catalog, l *plan.LateLocks, rows string
 	for i := range l.Keys {
 		inputs, keys = append(inputs, rowColumn(i)), append(keys, fmt.Sprintf("pg_catalog.array_agg(sluice_key%d)", i+1))
 	}
-	portions := fmt.Sprintf("SELECT %s FROM (SELECT *, pg_catalog.floor(pg_catalog.float8mul(%d, pg_catalog.ln(pg_catalog.row_number() OVER ()))) AS sluice_portion "+
-		"FROM (%s) AS listed) AS listed GROUP BY sluice_portion ORDER BY sluice_portion", strings.Join(keys, ", "), singleLocks, rows)
+	portion := "pg_catalog.row_number() OVER ()"
+	if !l.Singly {
+		portion = fmt.Sprintf("pg_catalog.floor(pg_catalog.float8mul(%d, pg_catalog.ln(%s)))", singleLocks, portion)
+	}
+	portions := fmt.Sprintf("SELECT %s FROM (SELECT *, %s AS sluice_portion FROM (%s) AS listed) AS listed GROUP BY sluice_portion ORDER BY sluice_portion",
+		strings.Join(keys, ", "), portion, rows)
 	for i, c := range a.Columns {
 		cast, err := castTo(cat, c.Type)
 		if err != nil {

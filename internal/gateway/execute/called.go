@@ -174,18 +174,26 @@ func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) 
 const maxLateParams = 8 << 10
 
 // lateLocks takes a query apart if it would lock rows that the code may never fetch. It returns nil for any other, or if that cannot be done.
-func (c *calling) lateLocks(answer *calls.Answer, s Statement, q *plan.Query) *plan.LateLocks {
+func (c *calling) lateLocks(env *Env, answer *calls.Answer, s Statement, q *plan.Query) (*plan.LateLocks, error) {
 	if !slices.Contains([]routine.Want{routine.WantLoop, routine.WantCursor, routine.WantLocks}, answer.Want) || len(answer.Columns) == 0 || len(s.Bind) > maxLateParams {
-		return nil
+		return nil, nil
 	}
-	locks := q.LockLate(len(s.ParamTypes))
-	if locks == nil || locks.Reads == "" {
-		return locks
+	outer, written := c.run.query(), shardwire.AllTables
+	if outer != nil {
+		written = outer.CodeWrites
 	}
-	if outer := c.run.query(); outer == nil || c.run.env.txn.ReadsCommitted() || outer.CodeWrites.Meets(locks.Reads) {
-		return nil
+	locks := q.LockLate(len(s.ParamTypes), written)
+	if locks != nil && locks.Singly {
+		if granted, err := (&Run{x: c.run.x, session: env, env: *env}).askRights(locks.Rights); err != nil {
+			return nil, err
+		} else if !granted {
+			locks = q.LockLate(len(s.ParamTypes), "")
+		}
 	}
-	return locks
+	if locks != nil && locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {
+		return nil, nil
+	}
+	return locks, nil
 }
 
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
@@ -228,7 +236,11 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err != nil {
 		return "", err
 	}
-	rows, early, locks := answer, *call, c.lateLocks(answer, s, q)
+	locks, err := c.lateLocks(env, answer, s, q)
+	if err != nil {
+		return "", err
+	}
+	rows, early := answer, *call
 	if late != nil {
 		early.SQL = late.Rows
 	} else if locks != nil {

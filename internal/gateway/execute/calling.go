@@ -179,6 +179,7 @@ func (c *calling) advance(i int, passes int64) error {
 		c.notes.undone = c.notes.undone || reply.Error != nil
 	}
 	if acts {
+		c.notes.due = c.notes.due || c.stops[i].Cue == shardwire.CueStatement && !c.stops[i].Firing.Before
 		reply.SQL = c.transitions.Keep(c.parts[i].Shard, c.stops[i].Firing)
 	}
 	rest := c.batch

@@ -75,7 +75,21 @@ func (r *Run) addCopyIn(j *job, p *plan.CopyIn) (err error) {
 	if err := c.planRouting(j); err != nil {
 		return err
 	}
-	return c.lockTable()
+	if err := c.lockTable(); err != nil {
+		return err
+	}
+	return c.runPrelude(j)
+}
+
+// runPrelude lets BEFORE statement triggers act before the gateway has any default computed.
+func (c *copyIn) runPrelude(j *job) (err error) {
+	computed := func(column *catalog.Column) bool {
+		return column.Default != "" && (c.plan.Format.Default != nil || !slices.Contains(c.plan.Columns, column.Name))
+	}
+	if !c.plan.Sees && slices.ContainsFunc(c.defaulted, computed) && c.run.env.Catalog.ActsFirst(catalog.Written{Table: c.relation, Kinds: catalog.Insert}) {
+		c.notices, err = c.run.runPreludes(j, &plan.Preludes{SQL: []string{plan.InsertOfNoRows(c.relation.QualifiedName())}})
+	}
+	return err
 }
 
 func (c *copyIn) planRouting(j *job) (err error) {

@@ -26,6 +26,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
+	"github.com/sluicedb/sluice/internal/gateway/calls"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -151,4 +152,6 @@ type Statement struct {
 	Pauses bool
 	// Portion is how many of its rows are read at once, or zero if none may be.
 	Portion int64
+	// firings, for a prelude, are those of the statement that follows.
+	firings *calls.Firings
 }

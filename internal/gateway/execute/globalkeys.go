@@ -36,6 +36,8 @@ type keyWrites struct {
 	byCode shardwire.Tables
 	// firings are those of its statement-level triggers.
 	firings *calls.Firings
+	// earlyNotices are those of its preludes.
+	earlyNotices []byte
 	// callFailed says that the statement's error is that of a call, and so of no step of its own.
 	callFailed bool
 	// midway says that the statement has steps left, which need its snapshot.
@@ -64,6 +66,9 @@ func (r *Run) watchKeys() *keyWrites {
 func (r *Run) newKeyWrites() *keyWrites {
 	w := &keyWrites{checker: globalkey.Checker{Catalog: r.env.Catalog, Run: r.sendSequel, Plan: r.planAction, Strays: r.mayHaveStrays}}
 	w.checker.Written, w.firings = w.takeShards, new(calls.Firings)
+	if len(r.jobs) > 0 {
+		w.firings = cmp.Or(r.jobs[0].statement.firings, w.firings)
+	}
 	if q := r.query(); q != nil {
 		w.target, w.checker.Targets = q.Target.Table, q.Targets
 	}
@@ -206,6 +211,11 @@ func (c *checked) Next() ([]byte, error) {
 	if c.kept == nil {
 		c.kept = c.run.env.Host.Stage()
 		c.err = c.runAndCheck()
+	}
+	if w := c.run.keyWrites; w.earlyNotices != nil {
+		notices := w.earlyNotices
+		w.earlyNotices = nil
+		return notices, nil
 	}
 	for c.at < c.kept.Len() {
 		messages, err := c.nextChunk()

@@ -18,6 +18,8 @@ type midwayNotes struct {
 	noted, shelved []int
 	// undone says that a rollback may have brought notes back.
 	undone bool
+	// due says that an AFTER statement trigger has begun, before which PostgreSQL has checked the keys.
+	due bool
 }
 
 // handOverNotes comes before q runs for a call of part i.
@@ -25,6 +27,7 @@ func (c *calling) handOverNotes(i int, q *plan.Query) error {
 	r := c.run
 	// A deferred trigger's write must follow the checks that were queued before it.
 	followsChecks := c.parts[0].Access.Waits&shardwire.Settles != 0 && q.Modifies && r.env.Catalog.DefersKeys(q.Reached)
+	followsChecks = followsChecks || c.notes.due && !r.keyWrites.relocating && r.env.Catalog.Crosses(c.writes, q.Access.Writes.With(q.CodeWrites))
 	if !followsChecks && !q.ChangesGlobalKeys && (!c.mayHaveWritten(q, false) || c.missesNotes(q)) {
 		return nil
 	}

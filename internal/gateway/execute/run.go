@@ -83,6 +83,8 @@ type job struct {
 	rewritten bool
 	// changed says that an earlier step has had an effect, so the statement cannot just be planned again.
 	changed bool
+	// acted says the same of its preludes, after which its steps may still start over.
+	acted bool
 	// continues says that result sends further batches.
 	continues bool
 	// numbered says that its serial values have been drawn already.
@@ -180,7 +182,7 @@ func (r *Run) read(j *job) (messages []byte, err error) {
 
 // explain fits an error to the statement that the client sent.
 func (j *job) explain(err error) error {
-	if j.changed && errors.Is(err, txn.ErrStaleSchema) {
+	if (j.changed || j.acted) && errors.Is(err, txn.ErrStaleSchema) {
 		return txn.RestartOutdated()
 	}
 	if lostFile(err) {

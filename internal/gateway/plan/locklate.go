@@ -7,6 +7,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/catalog/routine"
+	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -22,10 +23,15 @@ type LateLocks struct {
 	Lock string
 	// Reads has the tables that it reads without a lock. Lock is right only while it sees those as Rows did.
 	Reads shardwire.Tables
+	// Singly says that Lock skips a row which the transaction has written since Rows, and so must be given one at a time.
+	// Rights are what that takes.
+	Singly bool
+	Rights []physical.Right
 }
 
 // LockLate returns nil unless a query with so many parameters locks all the rows that it finds, and can look at them twice.
-func (q *Query) LockLate(parameters int) *LateLocks {
+// Written has the tables that the code may write meanwhile.
+func (q *Query) LockLate(parameters int, written shardwire.Tables) *LateLocks {
 	if q.Locking != Unlimited {
 		return nil
 	}
@@ -41,20 +47,38 @@ func (q *Query) LockLate(parameters int) *LateLocks {
 	}
 	l := &LateLocks{Reads: s.catalog.Tables(a.reach.setOff, catalog.Reads).With(s.catalog.Tables(a.traits(node).footprint, catalog.Reads))}
 	var keys rowKeys
+	var watched []*scope.Source
 	for _, table := range a.bound.Tables {
 		own := table.Query == a.bound.Root
-		if table.Relation == nil || !own && table.Locked || own && (s.hasHeirs(table.Relation) || !keys.add(table)) {
+		if table.Relation == nil || !own && table.Locked {
 			return nil
+		}
+		// Each copy of a reference table has its own places.
+		watch := table.Locked && table.Relation.Kind != catalog.Reference && written.Meets(s.catalog.Roots(table.Relation.OID))
+		if own && (s.hasHeirs(table.Relation) || !keys.add(table, watch)) {
+			return nil
+		}
+		if watch {
+			watched, l.Singly = append(watched, table), true
+			l.Rights = append(l.Rights, physical.Right{Schema: table.Relation.Schema, Relation: table.Relation.Name, Privilege: "SELECT"})
 		}
 		if !table.Locked {
 			l.Reads.Add(s.catalog.Roots(table.Relation.OID))
 		}
 	}
 	lock := tree.Clone(rows)
-	for _, key := range keys.values() {
+	listed := func(value *pg.Node) *pg.Node {
 		l.Keys++
-		rows.TargetList = append(rows.TargetList, tree.Target(fmt.Sprint("sluice_key", l.Keys), key))
-		lock.WhereClause = tree.And(lock.WhereClause, tree.Expr("$1 = ANY ($2)", key, pg.MakeParamRefNode(int32(parameters+l.Keys), 0)))
+		rows.TargetList = append(rows.TargetList, tree.Target(fmt.Sprint("sluice_key", l.Keys), value))
+		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(parameters+l.Keys), 0))
+	}
+	for _, key := range keys.values() {
+		lock.WhereClause = tree.And(lock.WhereClause, listed(key))
+	}
+	for _, table := range watched {
+		place := tree.Ref(table.Name, "ctid")
+		lock.WhereClause = tree.And(lock.WhereClause, tree.Expr("$1 OR NOT sluice.is_own($2, $3, $4)",
+			listed(tree.Expr("sluice.spell($1)", place)), tree.Ref(table.Name, "tableoid"), place, tree.Ref(table.Name, "xmin")))
 	}
 	rows.LockingClause = nil
 	if l.Rows, err = tree.Print(node); err == nil {
@@ -80,13 +104,13 @@ func joinsOnlyTables(from []*pg.Node) bool {
 // rowKeys has the columns that identify the rows of some tables, and those of them by which a row can be searched for.
 type rowKeys struct{ all, searched []*pg.Node }
 
-// add reports whether a table has such columns.
-func (k *rowKeys) add(table *scope.Source) bool {
+// add reports whether a table has such columns. MayRead says that the role is sure to have the right to all.
+func (k *rowKeys) add(table *scope.Source, mayRead bool) bool {
 	r, had := table.Relation, len(k.searched)
 	for _, name := range rowName(r) {
 		i := r.ColumnIndex(name)
 		// The role may have no right to a column that the query does not use, and an array would lose its collation.
-		if !table.Fields[i].Column.Used || r.Columns[i].Collation != "" {
+		if !table.Fields[i].Column.Used && !mayRead || r.Columns[i].Collation != "" {
 			return false
 		}
 		column := tree.Ref(table.Name, table.Fields[i].Name)

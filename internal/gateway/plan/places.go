@@ -43,8 +43,9 @@ func (b *builder) pairPlaces() error {
 		condition.Expr.Node = tree.Expr("($1, $2) IN (SELECT)", own, shardOfRow(target)).Node
 		condition.Expr.GetSubLink().Subselect = tree.Node(s)
 	}
+	beside := placesBesideKeys(b.node)
 	for ref := range b.bound.Columns {
-		if table := placeOf(&pg.Node{Node: &pg.Node_ColumnRef{ColumnRef: ref}}); table != nil && !paired[ref] {
+		if table := placeOf(&pg.Node{Node: &pg.Node_ColumnRef{ColumnRef: ref}}); table != nil && !paired[ref] && !beside[ref] {
 			return sqlerr.Unsupported("Name rows by their primary key.", "ctid does not identify a row of %s across shards", table.Relation.Name)
 		}
 	}
@@ -59,4 +60,18 @@ func (b *builder) pairPlaces() error {
 
 func shardOfRow(table *scope.Source) *pg.Node {
 	return tree.Expr("sluice.shard_of(" + table.Key().Type.Hashable(sqltext.Quote(table.Name)+"."+sqltext.Quote(table.NameOf(table.Key()))) + ")")
+}
+
+// placesBesideKeys returns the uses that LockLate makes of ctid, which tell apart only the versions of one row.
+func placesBesideKeys(statement *pg.Node) map[*pg.ColumnRef]bool {
+	refs := map[*pg.ColumnRef]bool{}
+	tree.Walk(statement, func(n *pg.Node) bool {
+		if isOwnCall(n, "spell", "is_own") {
+			for _, arg := range n.GetFuncCall().Args {
+				refs[arg.GetColumnRef()] = true
+			}
+		}
+		return true
+	})
+	return refs
 }

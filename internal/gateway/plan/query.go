@@ -158,6 +158,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
 	q.textUse, q.TakesCursor, q.Signals = textUse(a.reach.Effects), a.reach.TakesCursor, a.reach.Signals
+	if q.Calls {
+		q.Preludes = a.preludes()
+	}
 	q.AsksPosition, q.Draw, q.recallsShared = a.reach.Position, a.loneDraw(), a.recallsShared
 	q.AsksSession, q.Basis, q.TimeParams = a.reach.Session, a.basis(), a.timeParams()
 	if root := a.bound.Root; root != nil && root.Target != nil && root.Target.Relation != nil {

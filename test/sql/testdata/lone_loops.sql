@@ -85,4 +85,12 @@ BEGIN
 DO $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN PERFORM FROM far; FOR r IN c LOOP EXIT; END LOOP; END $$
 SELECT ran()
 COMMIT
+
+-- Code with DDL is no different.
+lone: DO $$ DECLARE job int; BEGIN CREATE TABLE IF NOT EXISTS done (id int); FOR job IN SELECT logged(id) FROM jobs LOOP INSERT INTO done VALUES (job); EXIT WHEN job = 3; END LOOP; END $$
+SELECT ran()
+CREATE PROCEDURE migrate() LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN FOR job IN SELECT logged(id) FROM jobs LOOP EXECUTE format('CREATE TABLE made_%s (id int)', job); EXIT WHEN job = 2; END LOOP; ALTER TABLE jobs ADD note text; END $$
+lone: CALL migrate()
+SELECT ran()
+TABLE made_2
 DROP SCHEMA lone_loops CASCADE

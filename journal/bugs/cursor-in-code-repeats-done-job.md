@@ -1,0 +1,15 @@
+# A locking cursor returned rows that its code had updated
+
+Found by a model following up a reading of the code.
+
+**How it showed.** A function settled all of an account's bills at the first of them, in a loop over a `FOR UPDATE` cursor. It made six payouts for two.
+
+**Cause.** PostgreSQL skips a row that its own transaction has written since the query began. A call locked all rows at once, or each by its key, which finds the new version.
+
+**Fix.** If the code may write a locked table, the listing also takes each row's `ctid`, and the late lock skips a row of the transaction's own that lies elsewhere. Rows are then locked one at a time. `xmin` and `cmin` would not do: a write that is rolled back changes `cmin`.
+
+A query that cannot lock late, such as one with `LIMIT`, still returns such rows. So does one on a reference table, or by a role that may read only some columns.
+
+**Cost.** One more call for each row of such a loop; see [the timings](../statement-triggers.md#cost).
+
+**Test.** `rewritten_rows.sql` in `test/sql`. `TestACursorWithALimitSkipsRewrittenRows` shows what is left.
