@@ -135,7 +135,9 @@ func (l *Line) pass(m pgwire.Message) pgwire.Message {
 
 // printsTree reports whether a notice comes of debug_print_plan or its kin, which any function's clause can turn on.
 // The trees of steps and answers have gathered rows and the token as constants.
-func printsTree(m pgwire.Message) bool { return bytes.Contains(m, []byte("\x00Relog_node_display\x00")) }
+func printsTree(m pgwire.Message) bool {
+	return bytes.Contains(m, []byte("\x00Relog_node_display\x00"))
+}
 
 func (l *Line) hear(m pgwire.Message) error {
 	var r report
