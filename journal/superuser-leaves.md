@@ -33,3 +33,20 @@ The last needs `amcheck`, which comes with `dblink`. Settings are put back when 
 Reading all privileged functions, and the nodes' own connections, gave three more holes: [the superuser's search path](bugs/feed-calls-overload-as-superuser.md), [other owners' offers](bugs/owner-reaches-anothers-offer.md) and a forged `sluice.pass`. A twin has no policies, but only its table's owner can read it, who could as well turn them off.
 
 `TestEveryFunctionOfTheSuperusersIsALeaf` follows the calls, and fails on a `FETCH`, a built statement other than a listed command, a call of a user's code or a missing search path, unless it has the reason. `TestCodeRunsOnlyAsItsOwnerInEveryKindOfWork` and `TestCodeInEveryPlaceRunsOnlyAsItsOwner` log the role in fourteen places. The first two catch planted bugs. None of them sees the SQL that is written in Go, other than by running it.
+
+## Cost
+
+Milliseconds for one statement through a gateway, on two unreplicated shards that had three processors of a busy machine. The two programs took turns. Each figure is the median, with the best after it, of 200 runs for one row and of two to four for many.
+
+| Statement | 0.6.0 | Now | Why |
+| --- | --- | --- | --- |
+| Insert of one child, with a foreign key across shards | 8.3, 4.6 | 8.9, 4.3 | |
+| The same for 50,000 | 2,930, 2,510 | 2,820, 2,760 | Pages in a table |
+| Insert of one child, with a deferrable key | 8.6, 4.4 | 8.9, 4.2 | |
+| The same for 10,000 | 674, 630 | 812, 711 | The seal of the columns |
+| Update that moves one row | 18.7, 11.6 | 20.6, 13.2 | Arrivals in a table, and a restricted operation |
+| The same for 10,000 | 659, 609 | 784, 767 | |
+| 50,000 values from a sequence | 452, 351 | 577, 395 | The seal of the run |
+| `SET ROLE` | 0.2, 0.1 | 0.7, 0.4 | It asks a shard |
+
+The import was not timed. It now forms each row once more on the old server.

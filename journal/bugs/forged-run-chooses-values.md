@@ -6,8 +6,8 @@
 
 **Cause.** A statement's run of values is kept in a setting, which any role can change.
 
-**Fix.** The run carries a digest under a secret that only the superuser can read.
+**Fix.** The run carries a digest under a secret that only the superuser can read. That was first kept in a table, and 50,000 draws took 1,180 ms, for 465 without it. It is now in `krb_server_keyfile`, which the node does not otherwise use.
 
-**Cost.** A lookup and a hash for each value that comes from a run; see [the rule](../superuser-leaves.md).
+**Cost.** A hash for each value that comes from a run; see [the rule](../superuser-leaves.md).
 
 **Test.** `TestNoRoleChoosesTheValuesThatItDraws` in `test/rights`.

@@ -10,6 +10,6 @@
 
 **Left.** Writes still run a table's code with the import's rights, as a restore does: those of `sluice` on the cluster, and the superuser's on the way back. They use `COPY FROM STDIN`, which no function can run. It is a known issue.
 
-**Cost.** See [the rule](../superuser-leaves.md). Each piece takes a transaction id on the old server.
+**Cost.** Each piece takes a transaction id on the old server.
 
 **Test.** `TestAnImportRunsNoCodeAsTheOldServersSuperuser` in `test/movein`.

@@ -153,5 +153,6 @@ func TestNoRoleChoosesTheValuesThatItDraws(t *testing.T) {
 		PERFORM set_config('sluice_drawn.s%s', ('{1000000, 1, 1000}'::bigint[] || (current_setting('sluice_drawn.s%[1]s')::bigint[])[4:])::text, true);
 		PERFORM add(key); END$$; SELECT create_distributed_function('forge(int)', 'key')`, sequence)
 	s.tenant.Run("SELECT forge(%d)", key)
+	s.tenant.Fails("42501", "SELECT current_setting('krb_server_keyfile')")
 	s.admin.Want("400|t", "SELECT count(DISTINCT id), max(id) < 1000000 FROM t")
 }

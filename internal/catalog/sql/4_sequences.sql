@@ -18,10 +18,10 @@ CREATE FUNCTION sluice.dblink_connections() RETURNS text[] LANGUAGE c AS '$libdi
 CREATE FUNCTION sluice.dblink_exec(text, text) RETURNS text LANGUAGE c STRICT AS '$libdir/dblink', 'dblink_exec';
 
 -- Shows that the superuser has written some numbers into a setting, which any role can change.
-CREATE FUNCTION pg_sluice.seal(numbers bigint[]) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT ('x' || encode(substr(sha256(bytes || array_send(numbers)), 1, 8), 'hex'))::bit(64)::bigint FROM sluice.secret);
-END $$;
+-- The node keeps a secret in another setting, which has no use here, and which only the superuser can read.
+CREATE FUNCTION pg_sluice.seal(numbers bigint[]) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT ('x' || encode(substr(sha256(textsend(sluice.backend_setting('krb_server_keyfile', false)) || array_send(numbers)), 1, 8), 'hex'))::bit(64)::bigint;
+$$;
 
 -- Gets a value from shard 0. Only whoever may use the sequence can have drawn the dummy. To a statement that has drawn
 -- many, the node gives a run of values, which is kept in a setting until the statement ends, as {first, step, count, statement, draws, seal}.

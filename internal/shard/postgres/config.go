@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -177,6 +178,9 @@ func (s *Server) writeConfig(all map[string]string) error {
 
 func (s *storage) maxWALMB() int { return cmp.Or(s.MaxWALMB, defaultMaxWALMB) }
 
+// sealingSecret is for pg_sluice.seal.
+var sealingSecret = rand.Text()
+
 func (s *Server) base() map[string]string {
 	all := maps.Clone(tuned)
 	all["shared_buffers"] = cmp.Or(s.SharedBuffers, defaultSharedBuffers)
@@ -191,6 +195,7 @@ func (s *Server) base() map[string]string {
 	}
 	maps.Copy(all, withSessionDefaults(s.settings))
 	maps.Copy(all, fixed)
+	all["krb_server_keyfile"] = sealingSecret
 	if s.Extensions != nil {
 		all[allowedExtensions] = strings.Join(s.Extensions, ",")
 	}
