@@ -19,6 +19,18 @@ func (c *Catalog) ChangedSince(old *Catalog, relations []uint32) *Relation {
 	return nil
 }
 
+// WithDeferrableKeys returns those of some relations that are at either end of a deferrable foreign key.
+func (c *Catalog) WithDeferrableKeys(among map[uint32]bool) (ends []uint32) {
+	for _, r := range c.relations {
+		for _, k := range r.ForeignKeys {
+			if k.Deferrable {
+				ends = append(ends, r.OID, k.Parent)
+			}
+		}
+	}
+	return slices.DeleteFunc(ends, func(oid uint32) bool { return !among[oid] })
+}
+
 // isNewPartition reports whether r has hidden no rows from any snapshot since c: not those of another table by its name, nor its own by a new file.
 func (c *Catalog) isNewPartition(r *Relation) bool {
 	return r.Bounded && c.Named(r.Name) == nil && (r.Partitioned || r.Storage == r.OID)

@@ -68,6 +68,7 @@ func (c *change) planMoves() (moves []*twin.Move, err error) {
 }
 
 // concerned returns the tables that a change of placements locks: those, and both ends of each foreign key whose triggers change.
+// It also waits for children whose shards may have deferred a check, which would look for a parent's new rows under an older snapshot.
 func concerned(before, after *catalog.Catalog) (tables []*catalog.Relation) {
 	watch := func(r *catalog.Relation, key string) string {
 		if x := r.CrossingOf(key); x != nil {
@@ -75,17 +76,21 @@ func concerned(before, after *catalog.Catalog) (tables []*catalog.Relation) {
 		}
 		return ""
 	}
+	moves := func(oid uint32) bool {
+		old, r := before.RelationByOID(oid), after.RelationByOID(oid)
+		return old != nil && r != nil && !placedAlike(old, r)
+	}
 	oids := map[uint32]bool{}
 	for _, old := range before.Relations() {
 		r := after.RelationByOID(old.OID)
 		if r == nil {
 			continue
 		}
-		if !placedAlike(old, r) {
+		if moves(r.OID) {
 			oids[r.OID] = true
 		}
 		for _, k := range r.ForeignKeys {
-			if watch(old, k.Name) != watch(r, k.Name) {
+			if watch(old, k.Name) != watch(r, k.Name) || k.Deferrable && watch(r, k.Name) == "" && moves(k.Parent) {
 				oids[r.OID], oids[k.Parent] = true, true
 			}
 		}
@@ -119,6 +124,9 @@ func (c *change) replaceRows() error {
 	case c.stage == allAtOnce:
 		c.moves = moves
 		if err := c.reviewLocked(); err != nil {
+			return err
+		}
+		if err := c.lockAhead(concerned(c.before, c.after)); err != nil {
 			return err
 		}
 	case !slices.EqualFunc(c.moves, moves, (*twin.Move).Same):

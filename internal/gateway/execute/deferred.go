@@ -13,24 +13,52 @@ import (
 )
 
 // deferrals has the shards on which a transaction may have deferred a trigger, or a check that needs the gateway.
-// Each has the statement that did so, or nil if there were several.
-type deferrals map[int]*keyWrites
+type deferrals map[int]deferral
+
+type deferral struct {
+	// by is the statement that did so, or nil if there were several.
+	by *keyWrites
+	// reached has the relations that those statements may use.
+	reached map[uint32]bool
+}
 
 func (d deferrals) add(shard int, by *keyWrites) {
-	if earlier, had := d[shard]; had && earlier != by || by.acting { // a key's action follows its statement
-		by = nil
+	pending, had := d[shard]
+	if !had {
+		pending = deferral{by, map[uint32]bool{}}
 	}
-	d[shard] = by
+	for _, oid := range by.reached {
+		pending.reached[oid] = true
+	}
+	if pending.by != by || by.acting { // a key's action follows its statement
+		pending.by = nil
+	}
+	d[shard] = pending
+}
+
+// checkPending is checkUnchanged for the tables of deferred keys, of which a transaction has locked only the one that it wrote.
+func (r *Run) checkPending(d deferrals) error {
+	if len(d) == 0 || r.env.First == nil || r.env.First == r.env.Catalog {
+		return nil
+	}
+	reached := map[uint32]bool{}
+	for _, pending := range d {
+		maps.Copy(reached, pending.reached)
+	}
+	return r.checkUnchanged(r.env.Catalog.WithDeferrableKeys(reached)...)
 }
 
 // needTurns reports whether the events of some shards have an order among them.
 func (d deferrals) needTurns(shards []int) bool {
-	return len(shards) > 1 && slices.ContainsFunc(shards, func(shard int) bool { return d[shard] == nil || d[shard] != d[shards[0]] })
+	return len(shards) > 1 && slices.ContainsFunc(shards, func(shard int) bool { return d[shard].by == nil || d[shard].by != d[shards[0]].by })
 }
 
 // CheckDeferred must come before a commit. It fires the deferred triggers, and checks the deferred
 // constraints that span shards. Either would stop the commit otherwise. The triggers' calls may defer further checks.
 func (x *Executor) CheckDeferred(env *Env) error {
+	if env.First != nil && env.Catalog.Private && env.Catalog.Version == env.First.Version { // only its own DDL has come since
+		env.First = env.Catalog
+	}
 	if len(env.deferring) > 0 && env.Catalog.FiresAmidKeys() {
 		if err := x.fireTriggers(env); err != nil {
 			return err
@@ -77,7 +105,7 @@ func (x *Executor) fireDeferred(env *Env, due deferrals, keepKeys bool) (err err
 	if r.keyWrites.shards = shards; q.AsksTime {
 		r.times, r.keyWrites.acting = env.Times(true), true
 	}
-	if err := r.checkUnchanged(q.Reached...); err != nil {
+	if err := cmp.Or(r.checkUnchanged(q.Reached...), r.checkPending(due)); err != nil {
 		return err
 	}
 	parts := make([]txn.Statement, len(shards))

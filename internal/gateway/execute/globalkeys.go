@@ -28,8 +28,9 @@ type keyWrites struct {
 	shards []int
 	// noteless says that the statement changes no key, and only has to run by itself.
 	noteless bool
-	// deferring, unless nil, is the session's. It gets the shards too.
+	// deferring, unless nil, is the session's. It gets the shards too, and the relations that the statement may reach.
 	deferring deferrals
+	reached   []uint32
 	// acting says that the checker's next parts write users' rows, as a foreign key's action does.
 	acting bool
 	// byCode has the tables that its calls may have written.
@@ -80,7 +81,7 @@ func (r *Run) newKeyWrites() *keyWrites {
 		if r.session.deferring == nil {
 			r.session.deferring = deferrals{}
 		}
-		w.deferring = r.session.deferring
+		w.deferring, w.reached = r.session.deferring, r.jobs[n-1].statement.Plan.Reached()
 	}
 	return w
 }
@@ -158,6 +159,9 @@ func (r *Run) updateEntries() error {
 	w := r.keyWrites
 	if len(w.shards) == 0 {
 		return nil
+	}
+	if err := r.checkPending(r.session.deferring); err != nil { // the statement may have set constraints
+		return err
 	}
 	if w.relocating {
 		if err := w.checker.Carrier.Carry(slices.Clone(w.shards)); err != nil {
