@@ -16,12 +16,8 @@ import (
 // Here one statement serves a key for many rows. Most checks pass whenever they run, and are done at once.
 // Only the others wait for their place in that order.
 
-const (
-	// maxSubjects is how many values one query of a foreign key takes.
-	maxSubjects = 10_000
-	// maxTurns is how often a statement's work is cut short to keep the order of its rows. From then on it goes key by key.
-	maxTurns = 32
-)
+// maxSubjects is how many values one query of a foreign key takes.
+const maxSubjects = 10_000
 
 // task is one event of one key, for the rows of one write.
 type task struct {
@@ -34,14 +30,16 @@ type task struct {
 	// notes are in the order of the rows. Timed says that one shard has them all, and so knows that.
 	notes []note
 	timed bool
+	// held has the old values in the notes of an update, once that has been cut.
+	held map[string]bool
 }
 
 // agenda is what a statement's foreign keys have left to do.
 type agenda struct {
 	*Checker
-	tasks              []*task
-	size, waves, turns int
-	removals           removals
+	tasks       []*task
+	size, waves int
+	removals    removals
 }
 
 func (e event) acts() bool { return e == deleted || e == updated }
@@ -197,7 +195,7 @@ func byValue(a, b subject) int {
 func (a *agenda) compare(t *task, i int, u *task) int {
 	x, y := t.crossing, u.crossing
 	order := cmp.Or(catalog.ComparePaths(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
-	if order == 0 && a.turns < maxTurns && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
+	if order == 0 && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
 		order = t.byRow(t.notes[i], u.notes[0])
 	}
 	return cmp.Or(order, byAge(x, y))
@@ -217,9 +215,12 @@ func (a *agenda) run() error {
 	for len(a.tasks) > 0 {
 		action, check := a.first(true), a.first(false)
 		var err error
-		if action == nil || check != nil && a.compare(check, 0, action) < 0 {
+		switch {
+		case action != nil && check != nil && a.removals.missesLinked:
+			err = errTooManyRemovals()
+		case action == nil || check != nil && a.compare(check, 0, action) < 0:
 			err = a.checkAll(check, a.cut(check, action))
-		} else {
+		default:
 			action = a.ahead(action, check)
 			err = a.actOn(action, a.cut(action, check))
 		}
@@ -273,19 +274,44 @@ func (t *task) depth() int {
 // cut takes the notes of a task that come before the next of another kind, and at least one.
 func (a *agenda) cut(t, next *task) []note {
 	n := 1
-	for n < len(t.notes) && (next == nil || t.event == updated || a.compare(t, n, next) < 0) {
+	for n < len(t.notes) && (next == nil || a.compare(t, n, next) < 0) {
 		n++
+	}
+	if t.event == updated && n < len(t.notes) {
+		n = t.withGivers(n)
 	}
 	taken := t.notes[:n]
 	for _, done := range taken {
 		a.size -= done.size()
 	}
-	if t.notes = t.notes[n:]; len(t.notes) > 0 {
-		a.turns++
-	} else {
+	if t.notes = t.notes[n:]; len(t.notes) == 0 {
 		a.tasks = slices.DeleteFunc(a.tasks, func(u *task) bool { return u == t })
 	}
 	return taken
+}
+
+// withGivers moves up behind an update's first n notes those whose old values they take, and returns how many there are then.
+// PostgreSQL must have changed those parents first. Their children would otherwise be mixed up with the takers'.
+func (t *task) withGivers(n int) int {
+	width := len(t.crossing.Columns)
+	old := func(n note) string { return n.subject[:width].String() }
+	if t.held == nil {
+		t.held = map[string]bool{}
+		for _, n := range t.notes {
+			t.held[old(n)] = true
+		}
+	}
+	for i := 0; i < n; i++ {
+		delete(t.held, old(t.notes[i]))
+		if value := t.notes[i].subject[width:].String(); t.held[value] {
+			if at := slices.IndexFunc(t.notes[n:], func(n note) bool { return old(n) == value }); at >= 0 {
+				giver := t.notes[n+at]
+				copy(t.notes[n+1:], t.notes[n:n+at])
+				t.notes[n], n = giver, n+1
+			}
+		}
+	}
+	return n
 }
 
 func (a *agenda) checkAll(t *task, notes []note) error {

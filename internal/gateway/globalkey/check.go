@@ -147,6 +147,7 @@ func (a *agenda) collect(shards []int, o *origin) error {
 	var held, kept []note
 	var values handovers
 	byAction := len(o.starts[0].path) > 1
+	values.Unordered = byAction // an action changes children in no order of their parents'
 	a.removals.begin(o)
 	for len(sources) > 0 {
 		notes, left, err := a.take(sources)
@@ -166,10 +167,8 @@ func (a *agenda) collect(shards []int, o *origin) error {
 			}
 			return true
 		})
-		if !byAction { // an action only repeats what its parents have done, and in no order of theirs
-			if err := values.add(entries); err != nil {
-				return err
-			}
+		if err := values.add(entries); err != nil {
+			return err
 		}
 		if references, err = a.matchRemovals(references, o, len(a.tasks)+len(kept) > 0); err != nil {
 			return err
@@ -189,8 +188,7 @@ func (a *agenda) collect(shards []int, o *origin) error {
 	kept, o.checks = append(kept, o.checks...), nil
 	o.timed = !slices.ContainsFunc(kept, func(n note) bool { return n.shard != kept[0].shard })
 	a.add(kept, o)
-	a.matchWaiting()
-	return nil
+	return a.matchWaiting()
 }
 
 // earliest returns the first event that any of the sources may yet give.

@@ -13,7 +13,7 @@ import (
 // handovers finds the rows that have swapped values, which the entries alone would let pass.
 type handovers struct {
 	handover.Values[catalog.TableKey]
-	// size counts the bytes for equal values, and spanned those for ranges that overlap. Past MaxHeld of those, only equal ones are seen.
+	// size counts the bytes for equal values, and spanned those for ranges that overlap. Each is limited to MaxHeld.
 	size, spanned int
 	parser        span.Parser
 }
@@ -36,10 +36,10 @@ func (h *handovers) add(notes []note) error {
 	notes = slices.DeleteFunc(slices.Clone(notes), func(n note) bool { return n.Key.Deferrable || n.Key.Filling })
 	turn := func(n note) handover.Turn { return handover.Turn{Shard: uint32(n.shard), At: uint32(n.turn)} }
 	for _, n := range notes {
-		if n.event == released && h.size <= MaxHeld { // past the limit it matters only if a claim follows
+		if n.event == released && !h.isFull() { // past the limit it matters only if a claim follows
 			h.Free(n.hash(), turn(n))
 			h.size += freedSize
-			if hash, spans := h.spansOf(n, MaxHeld/2); spans != nil {
+			if hash, spans := h.spansOf(n); spans != nil {
 				h.Free(hash, turn(n), spans...)
 				h.spanned += spanSize * len(spans)
 			}
@@ -48,20 +48,22 @@ func (h *handovers) add(notes []note) error {
 	for _, n := range notes {
 		switch {
 		case n.event == released || h.size == 0:
-		case h.size > MaxHeld:
+		case h.isFull():
 			e := sqlerr.New(sqlerr.CodeLimit, "the statement has replaced too many values of global keys")
 			e.Hint = "Change fewer rows at a time."
 			return e
 		default:
 			equal := h.take(n, n.hash(), turn(n))
 			h.size += equal
-			if hash, spans := h.spansOf(n, MaxHeld); spans != nil && equal == 0 { // an equal range has overlapped no other
+			if hash, spans := h.spansOf(n); spans != nil && equal == 0 { // an equal range has overlapped no other
 				h.spanned += h.take(n, hash, turn(n), spans...)
 			}
 		}
 	}
 	return nil
 }
+
+func (h *handovers) isFull() bool { return max(h.size, h.spanned) > MaxHeld }
 
 // take returns how many bytes it keeps.
 func (h *handovers) take(n note, hash uint64, by handover.Turn, spans ...span.Span) int {
@@ -73,10 +75,10 @@ func (h *handovers) take(n note, hash uint64, by handover.Turn, spans ...span.Sp
 	return givers*takenSize + len(n.shown)
 }
 
-// spansOf returns a note's ranges, if there is room for them, and the hash of its other parts.
-func (h *handovers) spansOf(n note, room int) (hash uint64, spans []span.Span) {
+// spansOf returns a note's ranges, and the hash of its other parts.
+func (h *handovers) spansOf(n note) (hash uint64, spans []span.Span) {
 	for _, p := range n.Key.Parts {
-		if p.Range == "" || len(spans) == len(n.subject) || h.spanned > room {
+		if p.Range == "" || len(spans) == len(n.subject) {
 			continue
 		}
 		s, ok := h.parser.Parse(p.Range, *n.subject[len(spans)])

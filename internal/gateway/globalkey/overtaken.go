@@ -135,7 +135,9 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 		id := identify(n.crossing.Declared.OID, n.crossing.From, r.row)
 		switch parent, gone := g.parents[id]; {
 		case gone:
-			a.checkInTurn(parent, r)
+			if err := a.checkInTurn(parent, r); err != nil {
+				return nil, err
+			}
 		case !busy:
 		case g.size > MaxHeld:
 			g.missesChildren = true
@@ -147,11 +149,13 @@ func (a *agenda) matchRemovals(notes []note, o *origin, busy bool) ([]note, erro
 }
 
 // matchWaiting follows the last of a write's notes.
-func (a *agenda) matchWaiting() {
+func (a *agenda) matchWaiting() error {
 	for id, children := range a.removals.waiting {
 		if parent, gone := a.removals.parents[id]; gone {
 			for _, r := range children {
-				a.checkInTurn(parent, r)
+				if err := a.checkInTurn(parent, r); err != nil {
+					return err
+				}
 			}
 			delete(a.removals.waiting, id)
 		}
@@ -160,10 +164,11 @@ func (a *agenda) matchWaiting() {
 		a.add(o.checks, o)
 		o.checks = nil
 	}
+	return nil
 }
 
 func errTooManyRemovals() error {
-	e := sqlerr.New(sqlerr.CodeLimit, "the statement's cascades have deleted too many rows that also refer to others across shards")
+	e := sqlerr.New(sqlerr.CodeLimit, "the statement's cascades have deleted too many rows, or too deep a tree of rows, that also refer to others across shards")
 	e.Hint = "Delete fewer rows at a time."
 	return e
 }
@@ -182,17 +187,19 @@ func removalOf(n note, o *origin) (*removal, error) {
 }
 
 // checkInTurn has the parent's check meet the child, unless the cascade comes first.
-func (a *agenda) checkInTurn(parent moment, r *removal) {
+func (a *agenda) checkInTurn(parent moment, r *removal) error {
 	x, child := r.crossing.Declared, r.crossing.From.Table
 	if r.beside(parent) && (r.turn < parent.turn || x.Inner || x.Early && (a.Strays == nil || !a.Strays(r.shard))) {
-		return
+		return nil
 	}
 	first := false
 	for _, k := range child.ForeignKeys {
 		if child.CascadesWithin(k) && slices.Equal(k.Columns, r.cascade) {
 			order := a.compareCascade(parent, r, k)
-			if order > 0 {
-				return
+			if a.removals.missesLinked {
+				return errTooManyRemovals()
+			} else if order > 0 {
+				return nil
 			}
 			first = first || order < 0
 		}
@@ -201,6 +208,7 @@ func (a *agenda) checkInTurn(parent moment, r *removal) {
 		n := note{event: eventFor(x.OnDelete, deleted), crossing: x, subject: r.row[:len(x.Columns)], shard: parent.shard, step: parent.step, turn: parent.turn, child: r}
 		parent.checks, a.size = append(parent.checks, n), a.size+n.size()
 	}
+	return nil
 }
 
 // compareCascade is compare, for a parent's check and the cascade of k that may have deleted its child. It gives 0 if it cannot tell.

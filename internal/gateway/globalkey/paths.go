@@ -10,8 +10,8 @@ import (
 // A row's place in PostgreSQL's queue follows from the keys that have led to it. The schema usually leaves only one such path.
 // Where it does not, shards note the deleted rows on the way; see catalog.Link.
 
-// maxLinks is how far up those rows are followed. One that is deeper counts as reached by the shortest path that the schema has.
-const maxLinks = 64
+// maxLinks is how far up those rows are followed. Beyond that a statement fails, if any of its checks depends on the order.
+const maxLinks = 1000
 
 // linkedRow is a deleted parent of a Link.
 type linkedRow struct {
@@ -60,7 +60,10 @@ func (a *agenda) pathOfParent(row deletedRow, k catalog.ForeignKey, o *origin) (
 // pathOf returns the path by which a write and its shards' cascades have come to a row, if the notes tell. The row may be nil.
 func (a *agenda) pathOf(row *linkedRow, o *origin, links int) (path []uint32, known bool) {
 	switch {
-	case row == nil || !row.whole || row.origin != o || a.removals.missesLinked || links == 0:
+	case row == nil || !row.whole || row.origin != o || a.removals.missesLinked:
+		return nil, false
+	case links == 0 || a.removals.linkedSize > MaxHeld:
+		a.removals.missesLinked = true
 		return nil, false
 	case !row.byCascade:
 		path = a.ownPath(o, row.step, catalog.Change{Table: row.Table.OID, Kinds: catalog.Delete})
@@ -73,11 +76,11 @@ func (a *agenda) pathOf(row *linkedRow, o *origin, links int) (path []uint32, kn
 		if !row.Table.CascadesWithin(k) {
 			continue
 		}
-		if start, ok := a.pathOf(a.parentOf(row.deletedRow, k), o, links-1); ok && len(start) <= maxLinks {
+		if start, ok := a.pathOf(a.parentOf(row.deletedRow, k), o, links-1); ok {
 			path, known = a.shorter(path, known, start, row.Table, k), true
 		}
 	}
-	row.ownPath, row.known = path, known
+	row.ownPath, row.known, a.removals.linkedSize = path, known, a.removals.linkedSize+4*len(path)
 	return path, known
 }
 

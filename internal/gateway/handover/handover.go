@@ -40,6 +40,8 @@ type handover[K comparable] struct {
 type Values[K comparable] struct {
 	// Published says that only the shards' sequences count.
 	Published bool
+	// Unordered says that otherwise any order of the rows will do.
+	Unordered bool
 	releases  []release
 	// ranges has the releases with spans, by the hash of their other parts. Indexes are made of them as needed.
 	ranges  map[uint64][]span.Entry[Turn]
@@ -87,7 +89,7 @@ func (v *Values[K]) Take(hash uint64, by Turn, label Label[K], spans ...span.Spa
 
 // Stuck returns the label of a value that no order frees in time, if there is one.
 func (v *Values[K]) Stuck() (label Label[K], stuck bool) {
-	if label, stuck = v.merge(); stuck && !v.Published && !v.rises() {
+	if label, stuck = v.merge(); stuck && !v.Published && (v.Unordered || !v.rises()) {
 		return v.cycle()
 	}
 	return label, stuck

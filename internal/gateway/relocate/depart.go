@@ -48,7 +48,7 @@ func (c Carrier) take(shards []int) (rows []row, err error) {
 
 func (c Carrier) takeFrom(shard int, table *catalog.Relation, room int) (rows []row, size int, err error) {
 	spelling := c.Catalog.Exactly("r", c.rowType(table))
-	results, err := c.ask(5, part(shard, catalog.Privileged("take_evicted", table.QualifiedName(), spelling, c.uniqueSpelling(table), strconv.Itoa(room))))
+	results, err := c.ask(5, part(shard, catalog.Privileged("take_evicted", table.QualifiedName(), spelling, uniqueSpelling(table), strconv.Itoa(room))))
 	if err != nil {
 		return nil, 0, err
 	}

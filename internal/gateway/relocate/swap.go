@@ -28,7 +28,7 @@ func ownKeys(r *catalog.Relation) []catalog.Unique {
 const maxText = 48
 
 // uniqueSpelling returns SQL for a row r's values in those, as a word for each.
-func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
+func uniqueSpelling(r *catalog.Relation) string {
 	var words []string
 	for _, u := range ownKeys(r) {
 		var columns []string
@@ -41,9 +41,6 @@ func (c Carrier) uniqueSpelling(r *catalog.Relation) string {
 			word += fmt.Sprintf(", ':', encode(convert_to(left(concat(ROW(%s)), %d), 'UTF8'), 'hex')", strings.Join(columns, ", "), maxText)
 		}
 		words = append(words, word)
-	}
-	if c.Follows {
-		return ""
 	}
 	return strings.Join(words, ", ' ', ")
 }
@@ -84,7 +81,10 @@ const maxHandovers = 4 << 20
 // checkSwaps takes each shard's rows in their order.
 func (c Carrier) checkSwaps(rows []row) error {
 	for _, table := range tablesOf(rows) {
-		values, pairs := handover.Values[int]{Published: table.Published}, 0
+		if err := checkUnspelled(table, rows); err != nil {
+			return err
+		}
+		values, pairs := handover.Values[int]{Published: table.Published, Unordered: c.Follows}, 0
 		each := func(list func(row) []value, do func(value, handover.Turn, int)) {
 			for i, r := range rows {
 				for key, v := range list(r) {
@@ -99,6 +99,11 @@ func (c Carrier) checkSwaps(rows []row) error {
 		each(func(r row) []value { return r.takes }, func(v value, by handover.Turn, key int) {
 			pairs += values.Take(v.hash, by, handover.Label[int]{Key: key, Text: v.text}, v.spans...)
 		})
+		if pairs >= maxHandovers {
+			e := sqlerr.New(sqlerr.CodeLimit, "too many rows of %s that change shards take values or ranges from each other", table.Name)
+			e.Hint = "Change fewer rows at a time."
+			return e
+		}
 		if label, stuck := values.Stuck(); stuck {
 			name := ownKeys(table)[label.Key].Name
 			e := sqlerr.New("23505", `duplicate key value violates unique constraint "%s"`, name)
@@ -108,6 +113,36 @@ func (c Carrier) checkSwaps(rows []row) error {
 			e.SchemaName, e.TableName, e.ConstraintName = table.Schema, table.Name, name
 			return e
 		}
+	}
+	return nil
+}
+
+// checkUnspelled covers the keys that ownKeys leaves out, since they have users' functions or types. Each has the
+// shard key among its parts, so rows can swap their values only if their shard keys go round in a circle. That is refused.
+func checkUnspelled(table *catalog.Relation, rows []row) error {
+	i := slices.IndexFunc(table.Unique, func(u catalog.Unique) bool {
+		mayDefer := table.Deferrable && (u.Excludes || len(u.Uses) == len(u.Columns))
+		return !u.Exact && u.Entry == "" && !mayDefer && table.GlobalKey(u.Name) == nil
+	})
+	if i < 0 || !slices.ContainsFunc(rows, func(r row) bool { return r.table == table && !r.stays() }) {
+		return nil
+	}
+	// Here a turn stands for all rows with one shard key.
+	keys, turns := handover.Values[int]{Unordered: true}, map[uint64]handover.Turn{}
+	for _, r := range rows {
+		if _, known := turns[r.from]; r.table == table && !known {
+			turns[r.from] = handover.Turn{At: uint32(len(turns))}
+			keys.Free(r.from, turns[r.from])
+		}
+	}
+	for _, r := range rows {
+		if r.table == table {
+			keys.Take(r.to, turns[r.from], handover.Label[int]{})
+		}
+	}
+	if _, stuck := keys.Stuck(); stuck {
+		return sqlerr.Unsupported("Move them by way of another shard key, in several statements.",
+			"rows of %s cannot swap their shard keys across shards, since their values in %s cannot be compared", table.Name, table.Unique[i].Name)
 	}
 	return nil
 }

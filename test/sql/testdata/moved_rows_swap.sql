@@ -47,3 +47,12 @@ error: UPDATE ring SET place = (place + 26) % 28 + 1 WHERE place <= 28
 error: UPDATE ring SET place = (place + 25) % 27 + 1 WHERE place <= 27
 UPDATE ring SET place = place - 1
 TABLE ring
+-- Under an index with a user's function, it is not known whether they do.
+CREATE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1)
+CREATE TABLE labels (hall int, label text)
+CREATE UNIQUE INDEX ON labels (hall, folded(label))
+sluice: SELECT create_distributed_table('labels', 'hall')
+INSERT INTO labels SELECT g, 'A' FROM generate_series(1, 8) g
+refused: UPDATE labels SET hall = 9 - hall
+UPDATE labels SET hall = hall - 1
+TABLE labels
