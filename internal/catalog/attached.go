@@ -61,7 +61,7 @@ func (c *Catalog) triggersSkip(r *Relation, kinds Write) bool {
 	})
 }
 
-// InsertsByTrigger reports whether a write only inserts into a view that has an INSTEAD OF trigger for that. The view's query then plays no part.
+// InsertsByTrigger reports whether a write only inserts into a view that has an INSTEAD OF trigger for that. Unless it is a MERGE, the view's query then plays no part.
 func (r *Relation) InsertsByTrigger(kinds Write) bool {
 	return r.Kind == View && kinds == Insert && slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Row && t.On&Insert != 0 })
 }

@@ -206,6 +206,11 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 			} else if x.Acts(kind) && !t.Before && t.On&kind != 0 && t.Transition && f != nil && c.restores(f, x) {
 				o.Reason = fmt.Sprintf("trigger %s has a transition table, and would add rows before the foreign key %s has acted", t.Name, x.Name)
 				x.To.Table.obstruct(o)
+			} else if x.Acts(kind) && !t.Before && t.On&kind != 0 && !t.Transition && f != nil && f.Declared && c.addsChildren(f.Footprint, x) {
+				declared := o
+				declared.Reason = fmt.Sprintf("the declared function of trigger %s would add rows before the foreign key %s has acted", t.Name, x.Name)
+				declared.Hint = "Do not declare the function."
+				x.To.Table.obstruct(declared)
 			}
 		}
 		for _, t := range x.From.Table.Triggers {
@@ -219,8 +224,12 @@ func (c *Catalog) checkCrossing(x *Crossing) {
 
 // restores reports whether f may put a parent back with children, and no call has the key's action run first.
 func (c *Catalog) restores(f *Function, x *Crossing) bool {
-	adds := func(r *Relation) bool { return f.Footprint[r.OID]&Claims != 0 }
-	return f.Footprint[x.Parent]&(Claims|Seizes) != 0 && slices.ContainsFunc(c.ActedOnFrom(x.From.Table), adds)
+	return f.Footprint[x.Parent]&(Claims|Seizes) != 0 && c.addsChildren(f.Footprint, x)
+}
+
+// addsChildren reports whether code may itself insert rows that the action of x can reach.
+func (c *Catalog) addsChildren(code Footprint, x *Crossing) bool {
+	return slices.ContainsFunc(c.ActedOnFrom(x.From.Table), func(r *Relation) bool { return code[r.OID]&Claims != 0 })
 }
 
 // precedes reports whether PostgreSQL would run the key's action before a trigger of its parent.
@@ -234,9 +243,7 @@ func (r *Relation) actsBefore(t Trigger) bool {
 func (c *Catalog) overtakesAction(f *Function, part Footprint) bool {
 	for _, r := range c.fired()[f.OID] {
 		for _, x := range r.referred {
-			adds := func(child *Relation) bool { return part[child.OID]&Claims != 0 }
-			if slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && !t.Transition && x.precedes(t) }) &&
-				slices.ContainsFunc(c.ActedOnFrom(x.From.Table), adds) {
+			if slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && !t.Transition && x.precedes(t) }) && c.addsChildren(part, x) {
 				return true
 			}
 		}

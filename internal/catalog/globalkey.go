@@ -257,35 +257,6 @@ func (c *Catalog) GlobalArbiter(r *Relation, target *routine.Conflict) *GlobalKe
 	return nil
 }
 
-// proposes reports whether a trigger fires for a row that ON CONFLICT may yet leave out.
-func (t Trigger) proposes() bool { return t.Before && t.Row && t.On&Insert != 0 }
-
-// firesElsewhere reports whether an upsert may fire f on the shard of a row in conflict, and f can make up for that by calls.
-func (c *Catalog) firesElsewhere(r *Relation, f *Function) bool {
-	return slices.ContainsFunc(r.GlobalKeys, func(k GlobalKey) bool { return !k.Exclusion && !k.Deferrable }) &&
-		slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return t.Function == f.OID && t.proposes() }) &&
-		c.firesWhereItCanCall(f)
-}
-
-// leavesItsRow adds that f would miss rows there.
-func (c *Catalog) leavesItsRow(r *Relation, f *Function) bool {
-	return f.Reach == OneKey && c.firesElsewhere(r, f)
-}
-
-// BoundTrigger names a trigger that is only right on the shard of a proposed row, or returns "".
-func (c *Catalog) BoundTrigger(r *Relation) string {
-	bound := func(t Trigger) bool { return t.proposes() && c.needsHome(t.Function) }
-	if i := slices.IndexFunc(r.Triggers, bound); i >= 0 {
-		return r.Triggers[i].Name
-	}
-	for _, partition := range c.Partitions(r) {
-		if name := c.BoundTrigger(partition); name != "" {
-			return name
-		}
-	}
-	return ""
-}
-
 // Partitions returns those directly below a table, with the default one last.
 func (c *Catalog) Partitions(r *Relation) (all []*Relation) {
 	var last []*Relation

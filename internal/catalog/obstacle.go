@@ -65,10 +65,13 @@ func (c *Catalog) checkRelations() {
 		r.WritesRoam = r.ReadsRoam || slices.ContainsFunc(r.Computes, c.roams) || slices.ContainsFunc(r.Triggers, func(t Trigger) bool { return c.roams(t.Function) }) ||
 			r.Kind == Distributed && c.TriggersChange(r, r.KeyColumn().Name)
 		c.checkTriggers(r)
+		c.checkDeferredTriggers(r)
+		c.checkEarlyActions(r)
 		c.checkExpressions(r)
 		c.checkUnnamedCalls(r)
 		if r.Kind == Distributed {
 			checkUnique(r)
+			c.checkRekeyed(r)
 			c.checkKeyFunctions(r)
 			checkHashedEnum(r)
 		}

@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // An insert of one row counts one or fails. So an AFTER trigger that only adds rows elsewhere, as to an audit table or an outbox, need
 // not wait for its call: it posts it. The shards then run side by side, and the gateway stores all those rows together when they have ended.
@@ -52,19 +55,29 @@ func (c *Catalog) Posts(e Effects, footprint Footprint) bool {
 	return true
 }
 
-// Independent reports whether it makes no difference which of two posted inserts runs first, given the relations that each reaches.
-func (c *Catalog) Independent(a, b []uint32) bool {
-	return !slices.ContainsFunc(c.withSequences(a), func(oid uint32) bool { return slices.Contains(c.withSequences(b), oid) })
-}
-
-func (c *Catalog) withSequences(relations []uint32) []uint32 {
-	all := slices.Clone(relations)
+// WithSequences returns the relations that an insert reaches, and the sequences that their defaults may draw from.
+// It makes no difference which of two posted inserts runs first if they have none of those in common.
+func (c *Catalog) WithSequences(relations []uint32) []uint32 {
+	all, unknown := slices.Clone(relations), false
 	for _, oid := range relations {
-		for i := 0; c.relationByOID[oid] != nil && i < len(c.relationByOID[oid].Columns); i++ {
-			if sequence := c.relationByOID[oid].Columns[i].Sequence; sequence != 0 {
-				all = append(all, sequence)
+		r := c.relationByOID[oid]
+		if r == nil {
+			continue
+		}
+		for _, column := range r.Columns {
+			named := 0
+			if column.Sequence != 0 {
+				all, named = append(all, column.Sequence), 1
 			}
+			unknown = unknown || strings.Count(column.Default, "nextval(") > named
+		}
+		unknown = unknown || slices.ContainsFunc(c.calledBy(r.defaults), func(f *Function) bool { return f.Draws && !f.Builtin() })
+	}
+	for _, r := range c.relations {
+		if unknown && r.Kind == Sequence {
+			all = append(all, r.OID)
 		}
 	}
-	return all
+	slices.Sort(all)
+	return slices.Compact(all)
 }

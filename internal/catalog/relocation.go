@@ -54,7 +54,6 @@ func (c *Catalog) ownRelocationObstacle(r *Relation, write routine.Table) string
 			return "trigger " + t.Name + " uses the rows of one shard"
 		}
 	}
-	isLocal := func(oid uint32) bool { return c.relationByOID[oid] != nil && c.relationByOID[oid].Kind != Reference }
 	switch {
 	case r.Through != nil:
 		return "the statement names the view " + r.Through.Name
@@ -62,7 +61,7 @@ func (c *Catalog) ownRelocationObstacle(r *Relation, write routine.Table) string
 		return r.Name + " has rules"
 	case r.ForcesPolicies:
 		return r.Name + " forces row security on its owner"
-	case r.ReadsRoam || slices.ContainsFunc(r.Reads, isLocal) || slices.ContainsFunc(r.Computes, c.roams):
+	case c.HasBoundPolicy(r) || slices.ContainsFunc(r.Computes, c.roams):
 		return "a policy or check of " + r.Name + " reads the rows of one shard"
 	case c.changesAny(r, r.PartitionKey, write):
 		return "it might move to another partition of " + r.Name + " as well"

@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
 
 // PostgreSQL has one queue of deferred triggers and checks, and here each shard has its own. So the shards take turns at firing
 // them, statement by statement (sql/6_turns.sql). A key needs turns only if a deferred trigger may write one of its tables.
@@ -110,4 +114,41 @@ func (c *Catalog) overtakesCheck(f *Function, part Footprint) bool {
 		}
 	}
 	return false
+}
+
+// checkDeferredTriggers stops the writes that queue a trigger which may mend a key across shards before its check, where PostgreSQL would have failed.
+// A global key is checked after all triggers, and a declared function makes no call that would have a foreign key checked first.
+func (c *Catalog) checkDeferredTriggers(r *Relation) {
+	for _, t := range r.Triggers {
+		f := c.functionByOID[t.Function]
+		if !t.Deferrable || f == nil || f.whole == nil {
+			continue
+		}
+		if k := c.deferrableKeyFreedBy(f); k != nil {
+			r.obstruct(Obstacle{
+				On: t.On, Hint: "Add the shard key to that key, or let either the key or the trigger be NOT DEFERRABLE.",
+				Reason: fmt.Sprintf("the deferrable trigger %s may remove a duplicate before the deferrable key %s is checked", t.Name, k.Name),
+			})
+		} else if f.Declared && c.overtakesCheck(f, f.Footprint) {
+			r.obstruct(Obstacle{
+				On: t.On, Hint: "Do not declare the function.",
+				Reason: fmt.Sprintf("the declared function of the deferrable trigger %s may mend a foreign key across shards before its check", t.Name),
+			})
+		}
+	}
+}
+
+// deferrableKeyFreedBy returns a deferrable global key in whose table f may free a unique value, or nil. Its own calls count for what they do.
+func (c *Catalog) deferrableKeyFreedBy(f *Function) *GlobalKey {
+	whole := c.usage(f.whole, f, nil).Footprint
+	for _, oid := range slices.Sorted(maps.Keys(whole)) {
+		r := c.relationByOID[oid]
+		if r == nil || whole[oid]&(Removes|CallWrites) == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(r.GlobalKeys, func(k GlobalKey) bool { return k.Deferrable }); i >= 0 {
+			return &r.GlobalKeys[i]
+		}
+	}
+	return nil
 }

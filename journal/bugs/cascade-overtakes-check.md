@@ -22,8 +22,6 @@ The gateway also lets an action on the referring table go first, to spare such a
 
 **Tests.** `TestKeysWithinShardsThatRunTooEarly`, and `crossing_links.sql` in `test/sql`.
 
-## What is left
+## What was left
 
-- A `DEFERRABLE` key within shards gets no notes, since nothing tells as its parent goes whether it is deferred. So it acts as if it were, which `TestADeferrableKeyWithinShardsThatIsCheckedLate` shows. The same holds for one that could not cross shards, as with a partitioned parent.
-- Only deletions are noted. A `SET NULL` or `ON UPDATE` action within a shard can still clear a column that it shares with a key across shards, ahead of that key's check.
-- Rows have their own paths up to 64 keys deep.
+A `DEFERRABLE` key within shards gets no notes, since nothing tells as its parent goes whether it is deferred. Nor do `SET NULL` and `ON UPDATE`. Those writes are [now refused](checks-that-come-too-late.md).

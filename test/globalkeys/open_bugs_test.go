@@ -37,16 +37,3 @@ func TestARenameBeforeADeferredKeyIsChecked(t *testing.T) {
 		s.Run("ROLLBACK")
 	}
 }
-
-// PostgreSQL checks the seat's offer before the cascades come to its hall.
-func TestADeferrableKeyWithinShardsThatIsCheckedLate(t *testing.T) {
-	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
-	s.RunEach("CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE events (id int PRIMARY KEY REFERENCES users ON DELETE CASCADE)",
-		"CREATE TABLE halls (id int PRIMARY KEY REFERENCES events ON DELETE CASCADE)",
-		"CREATE TABLE offers (id int PRIMARY KEY, seller int REFERENCES users ON DELETE CASCADE)",
-		"CREATE TABLE seats (id int REFERENCES offers DEFERRABLE REFERENCES halls ON DELETE CASCADE)",
-		"SELECT create_distributed_table(name, 'id') FROM unnest('{users, events, halls, offers, seats}'::regclass[]) name",
-		"INSERT INTO users VALUES (1); INSERT INTO events VALUES (1); INSERT INTO halls VALUES (1); INSERT INTO offers VALUES (1, 1); INSERT INTO seats VALUES (1)")
-	_, err := s.Try("DELETE FROM users")
-	testcluster.KnownBug(t, "deferrable-check-comes-late", err == nil)
-}

@@ -70,13 +70,6 @@ func TestALockThatAnArgumentAppends(t *testing.T) {
 	testcluster.KnownBug(t, "passed-lock-misses-writers", count == "0")
 }
 
-func TestSetNullBesideAKeyAcrossShards(t *testing.T) {
-	s := begin(t, `CREATE TABLE parents (k int, id int PRIMARY KEY, UNIQUE (k, id));
-		CREATE TABLE children (k int, parent int REFERENCES parents, FOREIGN KEY (k, parent) REFERENCES parents (k, id) ON DELETE SET NULL (parent));
-		INSERT INTO parents VALUES (1, 1); INSERT INTO children VALUES (1, 1)`)
-	testcluster.KnownBug(t, "set-null-overtakes-check", s.spread("DELETE FROM parents", "23503", "parents", "children") == "DELETE 1")
-}
-
 const loggedRows = `CREATE TABLE items (k int, n int); CREATE TABLE log (place serial, k int);
 	CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log (k) VALUES (NEW.k); RETURN NULL; END$$;`
 

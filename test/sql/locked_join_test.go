@@ -88,6 +88,40 @@ func (c client) freeRows(query string) string {
 	return strings.Join(free, "\n")
 }
 
+// claim is a subquery that takes the first tasks that pass a condition.
+func claim(condition string, limit int) string {
+	return fmt.Sprintf("(SELECT id FROM tasks WHERE %s ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED)", condition, limit)
+}
+
+// No row matches these, so it is not a backlog that has them refused.
+func TestLocksThatCouldReachTooFarAreRefused(t *testing.T) {
+	c := clusterShop(t, "overreaching_locks")()
+	c.Run("CREATE VIEW open_tasks AS TABLE tasks")
+	c.Fails("0A000", "SELECT id FROM open_tasks WHERE state = 'none' LIMIT 1 FOR UPDATE",
+		"SELECT id FROM tasks WHERE state = 'none' ORDER BY id FETCH FIRST ROW WITH TIES FOR UPDATE",
+		"SELECT COALESCE(credits, "+claim("false", 1)+") FROM buyers",
+		"WITH a AS "+claim("false", 1)+", b AS "+claim("false", 1)+" TABLE a UNION ALL TABLE b LIMIT 1")
+	c.Want("3", "SELECT id FROM open_tasks WHERE id = 3 LIMIT 1 FOR UPDATE")
+	c.Want("3", "CREATE VIEW open_carts AS TABLE carts; SELECT id FROM open_carts WHERE id = 3 LIMIT 1 FOR UPDATE")
+}
+
+func TestAnOrderedSearchTakesOneAdvisoryLock(t *testing.T) {
+	dial := clusterShop(t, "advised_tasks")
+	for _, query := range []string{
+		"SELECT id FROM tasks WHERE pg_try_advisory_lock(7711, id) ORDER BY id LIMIT 1",
+		"SELECT t.id FROM tasks t JOIN buyers b ON b.id = t.buyer WHERE pg_try_advisory_xact_lock(7712, t.id) AND state <> 'none' ORDER BY 1 LIMIT 1",
+		"WITH next AS (SELECT id FROM tasks WHERE pg_try_advisory_xact_lock(7713, id) ORDER BY -id DESC LIMIT 1) TABLE next",
+	} {
+		workers := []client{dial(), dial(), dial()}
+		for i, c := range workers {
+			c.Want(fmt.Sprint(i+1), "BEGIN; %s", query)
+		}
+		for _, c := range workers {
+			c.RunEach("ROLLBACK", "SELECT pg_advisory_unlock_all()")
+		}
+	}
+}
+
 func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {
 	dsn := plainpg.Start(t)
 	type side struct{ locker, holder, watcher client }
@@ -123,6 +157,24 @@ func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {
 		{query: "WITH rich AS MATERIALIZED (SELECT id FROM buyers WHERE credits = 1) SELECT t.id FROM tasks t JOIN rich ON rich.id = buyer WHERE t.id IN (TABLE rich) OR t.id > 20 ORDER BY 1 LIMIT 2 FOR UPDATE"},
 		{query: `WITH done AS (UPDATE tasks SET state = 'busy' WHERE id IN (SELECT t.id FROM tasks t JOIN buyers b ON b.id = t.buyer WHERE credits = 1
 			ORDER BY t.id LIMIT 3 FOR UPDATE OF t SKIP LOCKED) RETURNING id, state) SELECT * FROM done ORDER BY id`, held: "tasks WHERE id = 4"},
+		// Claims with a backlog.
+		{query: "SELECT id FROM tasks ORDER BY id LIMIT least(7, 3) OFFSET 1 + 1 FOR UPDATE SKIP LOCKED", held: "tasks WHERE id = 4"},
+		{query: "SELECT id FROM tasks ORDER BY id LIMIT (SELECT count(*) FROM buyers WHERE id < 4) FOR UPDATE SKIP LOCKED", held: "tasks WHERE id < 170"},
+		{query: "SELECT id FROM tasks WHERE id < 5 ORDER BY id LIMIT nullif(1, 1) OFFSET 1 + 1 FOR UPDATE"},
+		{query: "SELECT id FROM tasks ORDER BY id LIMIT 1 - 2 FOR UPDATE"},
+		{query: "WITH a AS " + claim("buyer = 2", 2) + ", b AS " + claim("buyer > 2", 2) + " TABLE a UNION ALL TABLE b ORDER BY 1", held: "tasks WHERE id BETWEEN 2 AND 170"},
+		{query: "WITH a AS " + claim("buyer = 2", 2) + ", b AS " + claim("buyer = 3 AND NOT EXISTS (TABLE a)", 2) + " TABLE a UNION ALL TABLE b ORDER BY 1"},
+		{query: "WITH a AS (UPDATE buyers SET credits = 5 WHERE id < 3 RETURNING id), b AS " + claim("buyer IN (TABLE a)", 2) + " TABLE b ORDER BY 1", held: "tasks WHERE id < 170"},
+		{query: "WITH free AS (SELECT name FROM lanes FOR UPDATE SKIP LOCKED) SELECT (SELECT count(*) FROM free), * FROM " + claim("lane IN (TABLE free)", 2) + " t ORDER BY 2", held: "lanes WHERE id = 1"},
+		{query: "UPDATE tasks SET state = 'busy' WHERE id = " + claim("lane IN (SELECT name FROM lanes FOR UPDATE SKIP LOCKED) OR id < 0", 1) + " RETURNING id", held: "tasks WHERE id < 170"},
+		// Claims that may not be needed.
+		{query: "UPDATE tasks SET state = 'busy' WHERE id = COALESCE(" + claim("buyer = 5", 1) + ", " + claim("buyer = 3", 1) + ") RETURNING id"},
+		{query: "UPDATE tasks SET state = 'busy' WHERE id = COALESCE(" + claim("buyer = 50", 1) + ", " + claim("buyer = 3", 1) + ", " + claim("buyer = 4", 1) + ") RETURNING id"},
+		{query: "WITH a AS " + claim("buyer = 2", 1) + ", b AS " + claim("buyer = 3", 1) + " SELECT COALESCE((TABLE a), (TABLE b))"},
+		{query: "SELECT CASE (SELECT count(*) FROM buyers) WHEN 11 THEN " + claim("buyer = 2", 1) + " WHEN 12 THEN " + claim("buyer = 3", 1) + " ELSE " + claim("buyer = 4", 1) + " END"},
+		{query: "SELECT EXISTS (SELECT FROM buyers) OR " + claim("true", 1) + " > 0"},
+		{query: "UPDATE tasks SET state = 'busy' WHERE id IN " + claim("true", 2) + " AND NOT EXISTS (SELECT FROM buyers) RETURNING id"},
+		{query: "UPDATE tasks SET state = 'busy' WHERE id = " + claim("true", 1) + " AND EXISTS (SELECT FROM buyers) RETURNING id"},
 	} {
 		for _, begin := range []string{readCommitted, "BEGIN ISOLATION LEVEL REPEATABLE READ"} {
 			var seen []string

@@ -2,9 +2,10 @@ package execute
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 )
@@ -30,14 +31,18 @@ func (joinLock) allowsCursor() bool { return false }
 // run leaves the locked rows as the List's table. They all come from one list, in which each had the version that
 // was then locked. So the result is PostgreSQL's for a statement that began with that list, and met no change.
 func (l joinLock) run(e *execution) error {
-	w, err := newWindow(nil, &e.run.params, l.Offset, l.Limit)
+	offset, limit := l.Offset, l.Limit
+	if l.Counts != nil {
+		row := rowsOf(e.tables[*l.Counts])[0]
+		limit, offset = countOf(row[0]), countOf(row[1])
+	}
+	wanted, err := e.run.params.rowsToLock(offset, limit)
 	if err != nil {
 		return err
 	}
-	const most = math.MaxInt32
-	k := &joinLocker{execution: e, JoinLock: l.JoinLock, latest: e.run.env.txn.ReadsCommitted(), list: len(e.tables)}
-	if w.Max != 0 {
-		k.wanted = int(min(w.Max, most) + min(w.Skip, most))
+	k := &joinLocker{execution: e, JoinLock: l.JoinLock, latest: e.run.env.txn.ReadsCommitted(), list: len(e.tables), wanted: wanted, limited: limit != nil}
+	if slices.Contains(l.Again, nil) {
+		k.kept = e.run.gathered
 	}
 	for range l.Tables {
 		k.rows = append(k.rows, lockedRows{map[string]verdict{}, map[string]int{}})
@@ -55,10 +60,21 @@ func (l joinLock) run(e *execution) error {
 	}
 	// The rest of the statement takes a snapshot now, on which it needs its inputs too.
 	e.joined = false
-	own, later := slices.Clone(e.tables[len(l.Inputs):]), e.steps[len(e.tables):]
-	err = e.gatherAgain(l.Inputs, later)
-	e.tables = append(e.tables, own...)
-	return err
+	var inputs []*physical.Step
+	for _, g := range l.Again[:len(l.Inputs)] {
+		if g != nil {
+			inputs = append(inputs, g.Step)
+		}
+	}
+	return e.gatherAgain(inputs, e.steps[len(e.tables):])
+}
+
+// countOf returns a LIMIT or OFFSET that a step has computed, or nil for NULL.
+func countOf(text []byte) *physical.Value {
+	if text == nil {
+		return nil
+	}
+	return &physical.Value{Text: string(text), Type: pgtype.Int8OID}
 }
 
 // verdict is what came of locking a listed version of a row.
@@ -86,7 +102,11 @@ type joinLocker struct {
 	*physical.JoinLock
 	// latest says that each list sees a later state than the one before.
 	latest bool
-	wanted int
+	// limited says that wanted comes from a LIMIT.
+	wanted  int
+	limited bool
+	// kept covers the bytes of the steps that are not repeated.
+	kept int64
 	// list is the position of the List among the steps, and lists how often it has run.
 	list, lists int
 	rows        []lockedRows
@@ -102,7 +122,7 @@ func (k *joinLocker) lockEnough() ([]candidate, error) {
 		listed := rowsOf(k.tables[k.list])
 		k.lists, k.stale = k.lists+1, false
 		locked, err := k.lockFirst(listed)
-		short := len(locked) < k.wanted && k.Limit != nil && int64(len(listed)) >= int64(k.wanted)+physical.SpareCandidates+k.candidates
+		short := len(locked) < k.wanted && k.limited && int64(len(listed)) >= int64(k.wanted)+physical.SpareCandidates+k.candidates
 		if err != nil || !short && !k.stale {
 			return locked, err
 		}
@@ -115,13 +135,20 @@ func (k *joinLocker) lockEnough() ([]candidate, error) {
 	}
 }
 
-// startOver runs the stages before this one again.
+// startOver runs the steps before the List again, but for those that keep their rows.
 func (k *joinLocker) startOver() error {
+	old, spilled := k.tables, false
+	for i, g := range k.Again {
+		spilled = spilled || g == nil && old[i].spilled != nil
+	}
 	k.tables, k.joined = nil, k.joined && !k.latest
-	k.run.release(0)
-	k.run.scratch.free()
-	for i := 0; len(k.tables) < k.list; i++ {
-		if err := k.stages[i].run(k.execution); err != nil {
+	if k.run.release(k.kept); !spilled {
+		k.run.scratch.free()
+	}
+	for i, g := range k.Again {
+		if g == nil {
+			k.tables = append(k.tables, old[i])
+		} else if err := (gather{g}).run(k.execution); err != nil {
 			return err
 		}
 	}

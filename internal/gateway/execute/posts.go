@@ -52,8 +52,16 @@ type postSite struct {
 
 type site struct {
 	shardwire.Call
-	// reached is that of its plan.Query.
+	// reached has the tables and sequences that it may use, in order.
 	reached []uint32
+}
+
+// isIndependent reports whether it makes no difference which of two sites' rows are stored first.
+func (s *site) isIndependent(other *site) bool {
+	return !slices.ContainsFunc(s.reached, func(oid uint32) bool {
+		_, shared := slices.BinarySearch(other.reached, oid)
+		return shared
+	})
 }
 
 type dueBatch struct {
@@ -124,7 +132,7 @@ func (p *poster) add(i int) error {
 		return err
 	}
 	at := len(p.due) - 1
-	for at >= 0 && p.due[at].site != s && p.run.env.Catalog.Independent(p.due[at].site.reached, s.reached) {
+	for at >= 0 && p.due[at].site != s && s.isIndependent(p.due[at].site) {
 		at--
 	}
 	if at < 0 || p.due[at].site != s {
@@ -163,7 +171,7 @@ func (p *poster) siteOf(shard int, encoded []byte) (*site, error) {
 		if err != nil {
 			return nil, withoutPosition(err)
 		}
-		s.reached = q.Reached
+		s.reached = r.env.Catalog.WithSequences(q.Reached)
 	}
 	p.sites[postSite{0, string(common)}], p.sites[postSite{shard, string(encoded)}] = s, s
 	return s, nil

@@ -33,19 +33,8 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 		return nil, false, err
 	}
 	proposed := make([]globalkey.Proposed, len(own))
-	for i := range proposed {
-		proposed[i].Owner = own[i]
-	}
-	for _, a := range u.Arbiters {
-		keys := r.env.Catalog.TableKeys()
-		like := keys[a.Keys[0]]
-		for i, row := range rows.slice(a.Column, 1+len(like.Parts)) {
-			isNull := func(value []byte) bool { return value == nil }
-			if at, err := strconv.Atoi(string(row[0])); err == nil && (like.NullsEqual || !slices.ContainsFunc(row, isNull)) {
-				k := keys[a.Keys[at]]
-				proposed[i].Values = append(proposed[i].Values, globalkey.Value{Key: k, Digest: globalkey.DigestOf(row[1:])})
-			}
-		}
+	for i, values := range e.watchedValues(u, rows) {
+		proposed[i] = globalkey.Proposed{Owner: own[i], Values: values}
 	}
 	e.job.changed = true
 	meeting, err := r.keyWrites.checker.Meet(proposed, u.Frees)
@@ -55,14 +44,48 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 	r.keyWrites.meetings = append(r.keyWrites.meetings, meeting)
 	met, ranges := meeting.Owners, r.env.Catalog.Ranges
 	if !slices.EqualFunc(met, own, func(a, b uint64) bool { return ranges.Shard(a) == ranges.Shard(b) }) {
-		if u.Bound != "" {
-			return nil, false, sqlerr.Unsupported("Look for the row first, and update it.",
-				"ON CONFLICT has met a row of another shard, where trigger %s cannot fire", u.Bound)
+		if err := e.checkMayLeave(u); err != nil {
+			return nil, false, err
 		}
 		r.keyWrites.misplaced = r.keyWrites.misplacement(u, meeting)
 	}
 	return met, !meeting.Stored, nil
 }
+
+// watchedValues returns each row's values in the keys that ON CONFLICT watches.
+func (e *execution) watchedValues(u *physical.Upsert, rows *table) [][]globalkey.Value {
+	values, keys := make([][]globalkey.Value, rows.rows), e.run.env.Catalog.TableKeys()
+	isNull := func(value []byte) bool { return value == nil }
+	for _, a := range u.Arbiters {
+		like := keys[a.Keys[0]]
+		for i, row := range rows.slice(a.Column, 1+len(like.Parts)) {
+			if at, err := strconv.Atoi(string(row[0])); err == nil && (like.NullsEqual || !slices.ContainsFunc(row, isNull)) {
+				values[i] = append(values[i], globalkey.Value{Key: keys[a.Keys[at]], Digest: globalkey.DigestOf(row[1:])})
+			}
+		}
+	}
+	return values
+}
+
+// checkMayLeave refuses to send a proposed row to a shard that lacks the rows by which it must be judged.
+func (e *execution) checkMayLeave(u *physical.Upsert) error {
+	bound := u.Bound
+	if bound == "" && u.Policed != "" {
+		exempt := false
+		err := e.askHarmless("SELECT pg_catalog.row_security_active($1::pg_catalog.text)", []argument{{value: []byte(u.Policed)}},
+			func(row [][]byte) { exempt = string(row[0]) == "f" })
+		if err != nil || exempt {
+			return err
+		}
+		bound = "a policy"
+	}
+	if bound == "" {
+		return nil
+	}
+	return sqlerr.Unsupported("Look for the row first, and update it.", "ON CONFLICT has met a row of another shard, where %s cannot judge the new one", bound)
+}
+
+var errChained = sqlerr.Unsupported("Insert one row at a time.", "across shards, whether a row of this INSERT conflicts cannot depend on what becomes of an earlier one")
 
 // misplacement explains why a row that was sent to meet another would be stored on that one's shard.
 func (w *keyWrites) misplacement(u *physical.Upsert, m globalkey.Meeting) error {
@@ -70,7 +93,7 @@ func (w *keyWrites) misplacement(u *physical.Upsert, m globalkey.Meeting) error 
 	case u.Moves && !w.relocating:
 		return sqlerr.Unsupported("Leave the shard key out of SET.", "ON CONFLICT DO UPDATE cannot move a row to another shard")
 	case m.Chained && u.Skips, m.Repeated && u.Frees:
-		return sqlerr.Unsupported("Insert one row at a time.", "across shards, whether a row of this INSERT conflicts cannot depend on what becomes of an earlier one")
+		return errChained
 	}
 	return txn.Restart("a concurrent transaction has removed the row in conflict")
 }

@@ -80,7 +80,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		in.Effect = a.effect
 		return in, nil
 	}
-	if err := a.checkWrite(r, catalog.Insert, nil); err != nil {
+	if err := a.checkWrite(r, catalog.Insert, nil, false); err != nil {
 		return nil, err
 	}
 	keys := a.catalog.KeyTouch(r, routine.Table{Inserted: true, Insertion: routine.Insertion{Columns: in.Columns, Rest: routine.Defaulted}})

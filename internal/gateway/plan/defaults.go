@@ -86,11 +86,23 @@ func numbersRows(r *catalog.Relation, c *catalog.Column) bool {
 	return r.DrawsAnywhere(c) || r.Kind == catalog.Distributed && strings.Contains(c.Default, "nextval(")
 }
 
+// callsInOrder is numbersRows for a default whose calls write, or see the rows before their own.
+func (s source) callsInOrder(r *catalog.Relation, c *catalog.Column) bool {
+	if r.Kind != catalog.Distributed || !strings.Contains(c.Default, "(") {
+		return false
+	}
+	expr := s.defaultExpr(c)
+	t := s.traits(expr)
+	return t.effects.Calls && (t.writes || s.seesOwnRows(r, expr))
+}
+
 // mayFill reports whether the caller is taken to have the right to insert into every column.
 func (s source) mayFill(r *catalog.Relation) bool { return !r.ColumnGrants || !s.restricted }
 
 // shardsNumber reports whether rows that have an order must be left to get their numbers on their shards.
-func (a *analysis) shardsNumber(r *catalog.Relation) bool { return a.leavesNumbers && !a.mayFill(r) }
+func (a *analysis) shardsNumber(r *catalog.Relation) bool {
+	return a.leavesNumbers && !a.mayFill(r) || a.defaultSeesRows
+}
 
 // hasOrder reports whether the rows of an INSERT come in an order that its author can count on.
 func hasOrder(q *scope.Query) bool {
@@ -152,7 +164,10 @@ func (a *analysis) spellDefaults(r *catalog.Relation, given []*catalog.Column, r
 		if err != nil {
 			return nil, nil, false, err
 		}
-		if expr == nil && ordered && numbersRows(r, c) {
+		switch calls := expr == nil && ordered && len(rows) != 1 && a.callsInOrder(r, c); {
+		case calls && a.seesOwnRows(r, a.defaultExpr(c)):
+			a.leavesNumbers, a.defaultSeesRows = true, true
+		case calls || expr == nil && ordered && numbersRows(r, c):
 			if a.leavesNumbers = true; a.spreads && a.mayFill(r) {
 				expr, a.effect = a.defaultExpr(c), shardwire.RunsCode
 				a.supply(expr)
@@ -270,9 +285,35 @@ func (a *analysis) typeLiterals(from *scope.Query, columns []*catalog.Column) er
 	return nil
 }
 
+// spellSourceStars gives each column of source.* an item of its own, among the values that a MERGE inserts.
+func (a *analysis) spellSourceStars(q *scope.Query, when *pg.MergeWhenClause) error {
+	for i, item := range slices.Backward(when.Values) {
+		if !tree.IsStar(item) || !q.Target.Relation.Spread() {
+			continue
+		}
+		name := tree.Strings(cmp.Or(item.GetAIndirection().GetArg(), item).GetColumnRef().GetFields())
+		whole := len(name)+len(item.GetAIndirection().GetIndirection()) == 2 && len(name) > 0
+		at := slices.IndexFunc(q.Sources, func(s *scope.Source) bool {
+			return whole && s.Name == name[0] && !s.Open && !slices.ContainsFunc(s.Fields, func(f scope.Field) bool { return f.Name == s.Name && len(name) == 1 })
+		})
+		if at < 0 {
+			return sqlerr.Unsupported("Name the columns.", "the columns that this MERGE inserts by a star are not known")
+		}
+		var columns []*pg.Node
+		for _, field := range q.Sources[at].Fields {
+			columns = append(columns, tree.Ref(name[0], field.Name))
+		}
+		when.Values, a.rewritten = slices.Replace(when.Values, i, i+1, columns...), true
+	}
+	return nil
+}
+
 func (a *analysis) fillMergeDefaults(q *scope.Query) error {
 	r := q.Target.Relation
 	for _, when := range mergeClauses(q.Write, pg.CmdType_CMD_INSERT) {
+		if err := a.spellSourceStars(q, when); err != nil {
+			return err
+		}
 		given := namedColumns(r, when.TargetList, len(when.Values))
 		if err := checkOverride(r, when.Override); err != nil || given == nil {
 			return err

@@ -13,6 +13,8 @@ type draft struct {
 	stages []physical.Stage
 	// targets is Program.Targets.
 	targets []string
+	// overlocks says that some step would lock more rows than its query's LIMIT, if enough of them matched.
+	overlocks bool
 }
 
 func (d *draft) addGather(step *physical.Step) {
@@ -50,22 +52,28 @@ func (d *draft) makeClaim(c *physical.Claim) {
 	d.stages = []physical.Stage{c}
 }
 
-// makeJoinLock gives l the last steps: its List, and one for each table.
-func (d *draft) makeJoinLock(l *physical.JoinLock) {
-	n := len(d.steps) - len(l.Tables) - 1
-	l.List, d.stages = d.steps[n], slices.Clone(d.stages[:n])
+// makeJoinLock gives l the last steps: its List, and one for each table. Once has the earlier ones that must not be repeated.
+func (d *draft) makeJoinLock(l *physical.JoinLock, once map[*physical.Step]bool) {
+	own := len(l.Tables) + 1
+	n := len(d.steps) - own
+	l.List, l.Again, d.stages = d.steps[n], make([]*physical.Gather, n), slices.Clone(d.stages[:len(d.stages)-own])
 	for i, stage := range d.stages {
-		g := *stage.(*physical.Gather)
-		g.Groups, d.stages[i] = nil, &g // no other Program can take over while it repeats them
+		if g, ok := stage.(*physical.Gather); ok {
+			fixed := *g
+			fixed.Groups, d.stages[i] = nil, &fixed // no other Program can take over while it repeats them
+			if !once[g.Step] {
+				l.Again[slices.Index(d.steps, g.Step)] = &fixed
+			}
+		}
 	}
 	d.stages = append(d.stages, l)
 }
 
-// hasClaim reports whether some stage repeats steps until it has locked its rows.
-func (d *draft) hasClaim() bool {
+// hasClaim reports whether some stage that was added since an earlier draft repeats steps until it has locked its rows.
+func (d *draft) hasClaim(since draft) bool {
 	return slices.ContainsFunc(d.stages, func(s physical.Stage) bool {
 		_, once := s.(*physical.Gather)
-		return !once
+		return !once && !slices.Contains(since.stages, s)
 	})
 }
 
@@ -74,7 +82,7 @@ type dealtInsert struct {
 	deal *physical.Deal
 	// inPieces says that running it on one share of the rows after another has the same effect.
 	inPieces bool
-	// inRuns says that it must and can take a statement for each run of rows on one shard.
+	// inRuns says that it may have to be a physical.InsertRuns, and can.
 	inRuns bool
 	// ofValues says that the rows are those of VALUES, and so no more than the client sent.
 	ofValues bool

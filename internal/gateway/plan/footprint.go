@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -210,10 +211,13 @@ func (s source) takesTurnsWithTriggers(r *catalog.Relation, part *pg.Node) bool 
 	return false
 }
 
-// footprintForEachRow is that of the volatile functions which a part of an insert calls for each row.
-func (s source) footprintForEachRow(part *pg.Node) *footprint {
+// footprintForEachRow is that of the volatile functions which a part of an insert calls for each row, outside some subqueries.
+func (s source) footprintForEachRow(part *pg.Node, without ...*pg.SubLink) *footprint {
 	f := s.newFootprint()
 	tree.Walk(part, func(n *pg.Node) bool {
+		if slices.Contains(without, n.GetSubLink()) {
+			return false
+		}
 		for _, function := range s.userFunctions(n) {
 			if function.Volatility == catalog.Volatile {
 				f.addCode(f.used, function.Footprint)

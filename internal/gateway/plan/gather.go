@@ -196,7 +196,7 @@ func (b *builder) replaceQuery(p place, q *scope.Query) (failure error) {
 		b.skipItems(q)
 	}
 	undo := b.narrowWithin(bound, q)
-	f, err := b.plan(b.guarded(bound, q), false)
+	f, err := b.planSubquery(bound, q)
 	if undo(); err != nil {
 		return err
 	}
@@ -221,6 +221,11 @@ func (b *builder) replaceQuery(p place, q *scope.Query) (failure error) {
 	if err := b.checkEagerCalls(bound, q, len(before.steps)); err != nil {
 		return err
 	}
+	for _, step := range b.steps[len(before.steps):] {
+		if runsOnce(q) {
+			delete(b.rereads, step)
+		}
+	}
 	// In a UNION or an INSERT a literal takes its type from outside, which a gathered column cannot.
 	for i, o := range q.Outputs {
 		if tree.IsUntyped(o.Expr) && len(contents.TargetList) == len(q.Outputs) && contents.DistinctClause == nil && contents.GroupClause == nil && q.Select.GroupClause == nil &&
@@ -230,6 +235,17 @@ func (b *builder) replaceQuery(p place, q *scope.Query) (failure error) {
 	}
 	tree.Replace(q.Select, contents)
 	return nil
+}
+
+// planSubquery plans one that is to run as earlier steps.
+func (b *builder) planSubquery(bound *scope.Statement, q *scope.Query) (_ fragment, err error) {
+	node := b.guarded(bound, q)
+	if locksRows(q) {
+		if node, err = b.needOf(bound, q.Parent, func(n *pg.Node) bool { return n.GetSelectStmt() == q.Select }).guard(node); err != nil {
+			return fragment{}, err
+		}
+	}
+	return b.plan(node, false)
 }
 
 // skipItems keeps the select list of EXISTS from being computed where PostgreSQL would drop it. It still needs its rights.

@@ -37,7 +37,7 @@ func (b *builder) planLocks(node *pg.Node, last bool) (fragment, error) {
 		return b.lockListed(bound.Root.Node(), last)
 	}
 	f, err := b.try(node, inPlace)
-	if err != nil && !isRefusal(err) || err == nil && (b.hasClaim() || !b.needsOneLocker(bound)) {
+	if err != nil && !isRefusal(err) || err == nil && (b.hasClaim(before) || !b.needsOneLocker(bound)) {
 		return f, err
 	}
 	b.draft = before
@@ -124,14 +124,22 @@ var versionColumns = []string{"ctid", "xmin"}
 
 // lockListed plans a query without its locks, and then a JoinLock.
 func (b *builder) lockListed(node *pg.Node, _ bool) (fragment, error) {
-	bound, err := b.bind(node)
+	s := node.GetSelectStmt()
+	limit, offset, counted := b.rowCounts(s)
+	var counts *int
+	if !counted {
+		in, err := b.gatherCounts(s)
+		if err != nil {
+			return fragment{}, err
+		}
+		limit, offset, counts = nil, nil, &in.step
+	}
+	bound, err := b.gatherInnerLocks(node)
 	if err != nil {
 		return fragment{}, err
 	}
-	q, s, t := bound.Root, bound.Root.Select, b.traits(node)
-	limit, offset, counted := b.rowCounts(s)
-	if q.Open || q.Unsure || !counted || s.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES ||
-		t.shows() || t.joinsCommit || t.effects.Sleeps || !b.canGatherAgain() {
+	q, t := bound.Root, b.traits(node)
+	if q.Open || q.Unsure || s.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES || t.shows() || t.joinsCommit || t.effects.Sleeps || !b.canListAgain() {
 		return fragment{}, errUnfit
 	}
 	tables, ok := b.lockedTables(q)
@@ -144,7 +152,7 @@ func (b *builder) lockListed(node *pg.Node, _ bool) (fragment, error) {
 			return fragment{}, err
 		}
 	}
-	stage := &physical.JoinLock{Inputs: slices.Clone(b.steps), Limit: limit, Offset: offset, InOrder: s.SortClause != nil && waitsForLocks(s)}
+	stage := &physical.JoinLock{Inputs: slices.Clone(b.steps), Limit: limit, Offset: offset, Counts: counts, InOrder: s.SortClause != nil && waitsForLocks(s)}
 	spellOutputs(q)
 	add := func(value *pg.Node) int {
 		s.TargetList = append(s.TargetList, tree.Target(b.newName(), value))
@@ -178,10 +186,73 @@ func (b *builder) lockListed(node *pg.Node, _ bool) (fragment, error) {
 			return fragment{}, err
 		}
 	}
-	b.makeJoinLock(stage)
+	b.makeJoinLock(stage, b.once)
+	b.keepRows(len(stage.Inputs))
 	rows := list.query(len(q.Outputs))
 	final.TargetList, final.FromClause = rows.TargetList, rows.FromClause
 	return fragment{node: tree.Node(final)}, nil
+}
+
+// gatherCounts computes a query's LIMIT and OFFSET in a step, and puts its results in their place.
+func (b *builder) gatherCounts(s *pg.SelectStmt) (input, error) {
+	counts, row := []**pg.Node{&s.LimitCount, &s.LimitOffset}, tree.Query(nil)
+	for _, count := range counts {
+		row.TargetList = append(row.TargetList, tree.Target("", tree.Cast(cmp.Or(*count, tree.Expr("NULL")), "pg_catalog", "int8")))
+	}
+	row.WithClause = s.WithClause
+	from := len(b.steps)
+	in, err := b.gather(tree.Node(row))
+	b.keepRows(from)
+	for i, count := range counts {
+		if err == nil && *count != nil {
+			*count = tree.Expr("(SELECT)")
+			(*count).GetSubLink().Subselect = tree.Node(tree.Query([]*pg.Node{tree.Target("", in.ref(i))}, in.table()))
+		}
+	}
+	return in, err
+}
+
+// gatherInnerLocks runs as earlier steps the subqueries that lock rows of their own, so that a query can be listed without them.
+func (b *builder) gatherInnerLocks(node *pg.Node) (*scope.Statement, error) {
+	for {
+		bound, err := b.bind(node)
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(bound.Root.Children, func(q *scope.Query) bool { return !q.Dependent && !q.Locked && locksRows(q) })
+		if i < 0 {
+			return bound, nil
+		}
+		q := bound.Root.Children[i]
+		if err := checkReadWhole(bound, q, bound.Root); err != nil {
+			return nil, err
+		}
+		if err := b.replaceQuery(place{bound: bound, scattered: true}, q); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// keepRows has no JoinLock repeat the steps from a given one on.
+func (b *builder) keepRows(from int) {
+	for _, step := range b.steps[from:] {
+		b.once[step] = true
+	}
+}
+
+// canListAgain reports whether a JoinLock can follow the steps so far. It repeats those that only read, which must not then see a later one's writes.
+func (b *builder) canListAgain() bool {
+	reads := false
+	for _, step := range b.steps {
+		if b.changing[step] && (reads || b.oneWrite) {
+			return false
+		}
+		reads = reads || !b.once[step] && !step.Blind
+	}
+	return !slices.ContainsFunc(b.stages, func(s physical.Stage) bool {
+		_, traces := s.(*physical.Trace)
+		return traces
+	})
 }
 
 // listRows makes the steps that give a JoinLock its candidates.
@@ -193,9 +264,10 @@ func (b *builder) listRows(s *pg.SelectStmt) (input, error) {
 		s.LimitOption = pg.LimitOption_LIMIT_OPTION_DEFAULT
 	}
 	s.LimitOffset, s.LockingClause = nil, nil
+	outer, from := b.listing, len(b.steps)
 	b.listing = true
 	list, err := b.gather(tree.Node(s))
-	if b.listing = false; err == nil && slices.ContainsFunc(b.steps, func(s *physical.Step) bool { return s.Effect != shardwire.Reads }) {
+	if b.listing = outer; err == nil && slices.ContainsFunc(b.steps[from:], func(s *physical.Step) bool { return s.Effect != shardwire.Reads }) {
 		err = errUnfit
 	}
 	return list, err

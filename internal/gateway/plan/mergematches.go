@@ -44,6 +44,10 @@ func (b *builder) mergeByMatches(bound *scope.Statement) (fragment, error) {
 		when.Values[keyPosition(r, when)] = tree.Expr("CASE WHEN NOT $1 THEN $2 WHEN sluice.restart_code("+gone+") IS NULL THEN NULL END", placed.ref(width), placed.ref(width+1))
 	}
 	merge.SourceRelation = besideColumns(placed.table(), placed.name, source.columns, name)
+	if merge.ReturningList != nil && hasMergeClause(q, pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) {
+		// PostgreSQL would build its whole row above the outer join, and so not as NULL where there is none.
+		tree.Fence(merge.SourceRelation.GetJoinExpr().Rarg.GetRangeSubselect().Subquery.GetSelectStmt())
+	}
 	for i, item := range slices.Backward(merge.ReturningList) {
 		if star := item.GetResTarget().Val; tree.IsStar(star) && len(star.GetColumnRef().GetFields()) == 1 {
 			merge.ReturningList = slices.Replace(merge.ReturningList, i, i+1, tree.Target("", tree.Star(name)), tree.Target("", tree.Star(q.Target.Name)))
@@ -66,7 +70,7 @@ func (b *builder) matchingObstacle(bound *scope.Statement) string {
 		return keyPosition(r, when) < 0 || when.Values[keyPosition(r, when)].GetSetToDefault() != nil
 	}
 	switch from := q.Sources[0].Relation; {
-	case len(q.Sources) != 2 || q.Unsure || merge.WithClause != nil:
+	case len(q.Sources) != 2 || b.isUnsureOfSource(bound) || merge.WithClause != nil:
 		return "its source is a join or a recursive query, or has columns that are not known"
 	case slices.ContainsFunc(twice, func(n *pg.Node) bool { return n != nil && !b.traits(n).silent() }):
 		return "a condition is volatile"

@@ -31,6 +31,8 @@ type analysis struct {
 	rewritten, foreign bool
 	// leavesNumbers says that an INSERT of several rows leaves a column to its sequence.
 	leavesNumbers bool
+	// defaultSeesRows says that it leaves one to a function that sees the rows before its own.
+	defaultSeesRows bool
 	// placesRows says that an INSERT leaves the shard key to a trigger.
 	placesRows bool
 	// bodyCheck is set if a function's query has taken its place. It needs the rights to both, and runs nothing.
@@ -202,7 +204,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		q.Lookup = a.lookup()
 	}
 	q.Turn, q.Split, q.writesIdentity = a.turn(), a.split(q.Whole), a.writesIdentity()
-	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.seesAllRows(a.bound.Root) || q.Split.Skips && a.catalog.ActsOnce(q.Reached)) {
+	if q.Split != nil && (q.Spreads || a.leavesNumbers || a.needsRowOrder(a.bound.Root) || a.seesAllRows(a.bound.Root) || q.Split.Skips && a.catalog.ActsOnce(q.Reached)) {
 		q.Split = nil
 	}
 	if !a.modifies && locksRows(a.bound.Root) {

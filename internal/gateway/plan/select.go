@@ -83,6 +83,13 @@ func (b *builder) planRows(node *pg.Node, last bool) (fragment, error) {
 			return fragment{}, err
 		}
 	}
+	if b.locksBeforeLimit(node.GetSelectStmt()) {
+		before := b.draft
+		if f, err := b.try(node, b.sortBeforeLocks); !isRefusal(err) {
+			return f, err
+		}
+		b.draft = before
+	}
 	if from := node.GetSelectStmt().FromClause; len(from) == 1 && from[0].GetRangeSubselect().GetSubquery().GetSelectStmt().GetGroupClause() != nil {
 		before := b.draft
 		if f, err := b.try(node, b.besideSubquery); !isRefusal(err) {
@@ -121,6 +128,7 @@ func (b *builder) pushDown(p place) (fragment, error) {
 		return fragment{}, errUnfit
 	}
 	t := &tail{builder: b, bound: p.bound, distinct: !q.Separates(p.partition.HoldsKey)}
+	mayOverlock := b.mayOverlock(p.bound)
 	f, err := b.scatter(p, q.Node())
 	if err != nil || !t.distinct && s.SortClause == nil && !tree.IsLimited(s) {
 		return f, err
@@ -168,6 +176,12 @@ func (b *builder) pushDown(p place) (fragment, error) {
 	}
 	if t.finish(final, in); locks {
 		final.WhereClause = noSurplus(final, in)
+	}
+	// A role that lacks a right gets PostgreSQL's error from the step that locks, so its refusal comes after that.
+	if locks && mayOverlock && b.caller.Restricted {
+		final.WhereClause = tree.Expr("(SELECT $1 IS NULL)", refuseOverlocks())
+	} else if locks && mayOverlock {
+		b.overlocks = true
 	}
 	return fragment{node: tree.Node(final)}, nil
 }

@@ -81,6 +81,7 @@ func (s source) program(ctx context.Context, d Describer, caller Caller) (_ *phy
 		return &builder{
 			ctx: ctx, describer: d, caller: caller, oneWrite: oneWrite, inputs: map[string]*pg.SelectStmt{}, named: map[string]input{},
 			acting: map[*physical.Step]bool{}, changing: map[*physical.Step]bool{}, callsWrite: map[*physical.Step]shardwire.Tables{},
+			once: map[*physical.Step]bool{}, rereads: map[*physical.Step]*footprint{},
 		}
 	}
 	b := begin()
@@ -137,6 +138,10 @@ type builder struct {
 	oneWrite bool
 	// acting has the steps that call a writing function, and changing those that may write users' rows in any way.
 	acting, changing map[*physical.Step]bool
+	// once has those that a JoinLock must not repeat.
+	once map[*physical.Step]bool
+	// rereads has the tables that each step's volatile functions use for row after row.
+	rereads map[*physical.Step]*footprint
 	// callsWrite has the tables that each step's calls may write, and seenLate those that some step has read after they were written.
 	// readsFirst is the seenLate of an earlier builder.
 	callsWrite           map[*physical.Step]shardwire.Tables
@@ -276,6 +281,9 @@ func (b *builder) finish(copyOut *pg.CopyStmt, want []Column) (*physical.Program
 	if err != nil {
 		return nil, err
 	}
+	if b.overlocks {
+		return nil, errOverlocks
+	}
 	if f.count != nil {
 		return &physical.Program{Stages: b.stages, Ending: f.count, Steps: b.steps, Targets: b.targets}, b.checkShadows()
 	}
@@ -394,7 +402,11 @@ func (b *builder) plan(node *pg.Node, last bool) (fragment, error) {
 	if node.GetSelectStmt() != nil {
 		return b.planSelect(node, last)
 	}
-	return b.planWrite(node)
+	f, err := b.planWrite(node)
+	if err != nil {
+		return f, err
+	}
+	return f, b.checkOwnRows(node)
 }
 
 // emit appends a fragment to the program.
@@ -434,6 +446,10 @@ func (b *builder) emit(f fragment) (*physical.Step, error) {
 	b.acting[step], step.Polls = t.shows(), t.effects.Rereads && t.effects.Sleeps
 	if t.writes || slices.ContainsFunc(bound.Queries, func(q *scope.Query) bool { return q.Target != nil || q.Select.GetLockingClause() != nil }) {
 		step.Effect = max(b.effect, shardwire.Writes)
+	}
+	b.once[step] = !b.listing && (step.Effect != shardwire.Reads || step.Afresh || t.acts() || t.varies)
+	if t.userCode && t.volatile && bound.Root.Target == nil {
+		b.rereads[step] = b.footprintOfRows(bound)
 	}
 	if f.scattered && step.Route.All && step.Dispatch == nil && step.Effect == shardwire.Reads {
 		step.Range = b.keyRange(bound, t)

@@ -39,7 +39,7 @@ func (b *builder) mergeInPlace(bound *scope.Statement) (fragment, error) {
 func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	q, merge := bound.Root, bound.Root.Write.GetMergeStmt()
 	key := b.matchedKey(bound)
-	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || q.Unsure || b.matchesLoosely(bound, key) || merge.WithClause != nil ||
+	if key == nil || bound.Overloaded(q.Target.Key().Type) || len(q.Sources) != 2 || b.isUnsureOfSource(bound) || b.matchesLoosely(bound, key) || merge.WithClause != nil ||
 		!b.keysCalls(bound, scope.Partition{}) || slices.ContainsFunc(b.unmovedKeys(bound), func(expr *pg.Node) bool { return !bound.Same(expr, key) }) {
 		return fragment{}, errUnfit
 	}
@@ -62,6 +62,17 @@ func (b *builder) mergeGathered(bound *scope.Statement) (fragment, error) {
 	}
 	merge.SourceRelation, b.replaced = tree.Subquery(in.query(width), name), append(b.replaced, name)
 	return b.dealMerge(q.Write, &physical.Deal{Step: in.step, Column: width, Type: keyType})
+}
+
+// isUnsureOfSource reports whether some name in a MERGE may or may not be its source's. OLD and NEW in RETURNING are the target's.
+func (b *builder) isUnsureOfSource(bound *scope.Statement) bool {
+	if !bound.Root.Unsure || bound.Returned == nil {
+		return bound.Root.Unsure
+	}
+	node := tree.Clone(bound.Root.Write)
+	node.GetMergeStmt().ReturningList = nil
+	rest, err := b.bind(node)
+	return err != nil || rest.Root.Unsure
 }
 
 // dealMerge finishes a MERGE whose source is dealt out. A shard that gets no row may still have some that the source lacks.

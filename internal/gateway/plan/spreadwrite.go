@@ -165,11 +165,6 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	if columns == nil || width == 0 || fillsParts(insert) {
 		return fragment{}, errFillsParts
 	}
-	if from := q.Operands[0]; (len(valuesOf(insert)) > 1 || from.Sources != nil || from.Operands != nil || b.returnsSets(from.Select.GetTargetList())) &&
-		b.seesOwnRows(q.Target.Relation, insert.SelectStmt) {
-		return fragment{}, sqlerr.Unsupported("Insert one row, or the rows of one shard key, at a time. If the function need not see them, declare it STABLE.",
-			"across shards, a volatile function in this INSERT would not see the rows before its own")
-	}
 	var err error
 	ofValues := valuesOf(insert) != nil
 	if ofValues {
@@ -201,8 +196,12 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		if b.shardsNumber(r) {
 			deal.Draws, f.insert.inRuns, f.insert.inPieces = true, b.insertsInRuns(r, insert), false
 		}
+		if b.defaultSeesRows && (!f.insert.inRuns || upsert != nil) {
+			return f, errOwnRows
+		}
 		if deal.Upsert = upsert; upsert != nil {
-			f.insert.ofValues, f.insert.inRuns, f.insert.inPieces = false, false, false
+			f.insert.ofValues, f.insert.inPieces = false, false
+			f.insert.inRuns = upsert.Skips && !deal.Draws && b.insertsInRuns(r, insert)
 			f.byLocks = b.caller.ReadsCommitted // or commits would be held back while it waits for their values
 		}
 	}

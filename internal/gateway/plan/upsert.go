@@ -230,7 +230,9 @@ func (b *builder) addArbiters(q *scope.Query, rows *pg.SelectStmt, columns []*ca
 	}
 	hasOthers := func(table *catalog.Relation) bool { return len(inferredKeys(table, nil)) < len(table.Unique) }
 	upsert := &physical.Upsert{Skips: q.Write.GetInsertStmt().OnConflictClause.Infer == nil && slices.ContainsFunc(b.storesOf(r), hasOthers) || b.triggerSkips(r)}
-	upsert.Bound = b.catalog.BoundTrigger(r)
+	if upsert.Bound = b.catalog.BoundCode(r); b.catalog.HasBoundPolicy(r) {
+		upsert.Policed = r.QualifiedName()
+	}
 	for _, keys := range arbiters {
 		k, made := keys[0].GlobalKey, physical.Arbiter{Column: 1 + len(columns) + len(rows.TargetList) - 2}
 		for _, k := range keys {

@@ -95,7 +95,7 @@ func (b *builder) replaceUses(bound *scope.Statement, cte *scope.CTE) error {
 
 // dissolve returns what can stand for each use of a WITH query.
 func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectStmt, error) {
-	q := cte.Query
+	q, node := cte.Query, cte.Query.Node()
 	if q.Target == nil {
 		locks := slices.ContainsFunc(slices.Concat(cte.Uses, q.Tables()), func(s *scope.Source) bool { return s.Locked })
 		if len(cte.Uses) == 0 || len(cte.Uses) == 1 && !locks && b.traits(q.Node()).movable() {
@@ -104,8 +104,9 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 			}
 			return q.Select, nil
 		}
-		for _, use := range cte.Uses {
-			if err := checkReadWhole(bound, q, use.Query); err != nil {
+		if locksRows(q) {
+			var err error
+			if node, err = b.guardedWith(bound, cte); err != nil {
 				return nil, err
 			}
 		}
@@ -113,7 +114,7 @@ func (b *builder) dissolve(bound *scope.Statement, cte *scope.CTE) (*pg.SelectSt
 		return nil, err
 	}
 	steps := len(b.steps)
-	f, err := b.plan(q.Node(), false)
+	f, err := b.plan(node, false)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 	for _, set := range assignments(q.Write) {
 		updated = append(updated, set.column)
 	}
-	if err := a.checkWrite(r, writeKinds(q.Write), updated); err != nil {
+	if err := a.checkWrite(r, writeKinds(q.Write), updated, q.Write.GetMergeStmt() != nil); err != nil {
 		return err
 	}
 	for _, set := range assignments(q.Write) {
@@ -43,6 +43,9 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 		}
 	}
 	if q.Write.GetInsertStmt() != nil {
+		if err := a.checkKeylessRows(q); err != nil {
+			return err
+		}
 		a.placesRows = a.leavesKeyToTrigger(q)
 		if width, known := insertWidth(q); known {
 			return a.fillDefaults(q, width)
@@ -55,11 +58,12 @@ func (a *analysis) prepareWrite(q *scope.Query) error {
 	return nil
 }
 
-func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated []string) error {
+// checkWrite refuses what shards cannot do right. Merges says that the write searches its target, even if it only inserts.
+func (a *analysis) checkWrite(r *catalog.Relation, kinds catalog.Write, updated []string, merges bool) error {
 	if r.RunsCode || r.Kind == catalog.View {
 		a.effect = shardwire.RunsCode
 	}
-	if r.Kind == catalog.View && !r.InsertsByTrigger(kinds) && a.catalog.Analyze("DELETE FROM "+r.QualifiedName()).Reach == catalog.Unknown && !a.catalog.OnlyActionsLeave(r, kinds) {
+	if r.Kind == catalog.View && (merges || !r.InsertsByTrigger(kinds)) && a.catalog.Analyze("DELETE FROM "+r.QualifiedName()).Reach == catalog.Unknown && !a.catalog.OnlyActionsLeave(r, kinds) {
 		return sqlerr.Unsupported("Write to the table itself, or to a view of one distributed table.",
 			"cannot write through the view %s, whose rows are on several shards", r.Name)
 	}

@@ -34,3 +34,14 @@ INSERT INTO seats VALUES (1, 'a')
 MERGE INTO seats t USING (VALUES (-1, 'a'), (2, 'b'), (-3, 'c')) s (k, name) ON t.name = s.name WHEN NOT MATCHED AND s.name <> 'c' THEN INSERT VALUES (s.k, s.name)
 error: MERGE INTO seats t USING (VALUES (-1, 'd'), (3, 'e')) s (k, name) ON t.name = s.name WHEN NOT MATCHED THEN INSERT VALUES (s.k, s.name)
 TABLE seats
+
+-- A star stands for the source's columns.
+CREATE TABLE stocked (sku text, id int, stock int, since int DEFAULT 4)
+CREATE TABLE staged (sku text, id int, stock int)
+sluice: SELECT create_distributed_table('stocked', 'id'), create_distributed_table('staged', 'id')
+INSERT INTO stocked VALUES ('a', 1, 0)
+INSERT INTO staged VALUES ('a', 11, 5), ('b', 12, 6), ('c', 13, 7), ('d', 14, 8)
+MERGE INTO stocked t USING staged s ON t.sku = s.sku WHEN MATCHED THEN UPDATE SET stock = s.stock WHEN NOT MATCHED THEN INSERT VALUES (s.*)
+MERGE INTO stocked t USING staged s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES ((s).*, 9)
+MERGE INTO stocked t USING (SELECT id + 9, sku || 'x' FROM staged) s (id, sku) ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id, sku) VALUES (s.*)
+SELECT * FROM stocked ORDER BY id

@@ -69,8 +69,9 @@ type Upsert struct {
 	// Skips says that a row may be left out for another reason than a conflict in those, and
 	// Frees that DO UPDATE may give up the value in conflict. Moves says that it sets the shard key.
 	Skips, Frees, Moves bool
-	// Bound names a trigger that cannot fire on another shard than its row's own.
-	Bound string `json:",omitempty"`
+	// Bound names a trigger or check that cannot run on another shard than its row's own.
+	// Policed is the table's name as SQL, if the same holds for one of its policies.
+	Bound, Policed string `json:",omitempty"`
 }
 
 // Arbiter is a global key, or like ones of several partitions, by their IDs. The dealt rows' Column has

@@ -60,11 +60,13 @@ type Claim struct {
 	OneList bool
 }
 
-// JoinLock locks the rows of a query that has run without its locks, table by table. All earlier stages are Gathers.
-// If a row has changed, or too few can be locked, they run again and so does the List.
+// JoinLock locks the rows of a query that has run without its locks, table by table.
+// If a row has changed, or too few can be locked, the List runs again, and so do the earlier steps that only read.
 type JoinLock struct {
 	// Inputs are the Program's first steps, whose rows the rest of the statement may read too.
 	Inputs []*Step
+	// Again has the Gather of each step before the List, or nil for one that runs only once and keeps its rows.
+	Again []*Gather `json:"-"`
 	// List gives the query's rows in order, with further columns. Under a Limit it gives SpareCandidates and Candidates more than are needed.
 	List   *Step
 	Tables []TableLock
@@ -72,6 +74,8 @@ type JoinLock struct {
 	Position int
 
 	Limit, Offset *Value
+	// Counts, unless nil, is the position of the step whose one row has those two in their place.
+	Counts *int `json:",omitempty"`
 	// InOrder is as in a Claim.
 	InOrder bool
 }
