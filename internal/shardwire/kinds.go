@@ -146,7 +146,7 @@ const (
 func (c Care) Has(other Care) bool { return c&other == other }
 
 // If returns kind if the condition holds, and else the zero value.
-func If[K Sight | Grip | Addition | Waits | Code | Sequences | Care](condition bool, kind K) K {
+func If[K Sight | Grip | Addition | Waits | Code | Sequences | Care | Flags](condition bool, kind K) K {
 	if condition {
 		return kind
 	}

@@ -259,6 +259,10 @@ const (
 	Patient
 	// Orders says that the Guessed Turns name no rows, and only put statements in an order. A wait for one closes no deadlock, and gives no error.
 	Orders
+	// Urgent marks an operator's look at the cluster, and the brief questions that precede one. Those get backends that no other work can have.
+	Urgent
+	// Unladen says that the attempt keeps no other backend, so that its wait for one closes no cycle.
+	Unladen
 )
 
 // Has reports whether any of the given flags is set.

@@ -1,8 +1,10 @@
 package failover
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -141,4 +143,53 @@ func TestFirstStatementsThatDrawLeaveBackendsToOthers(t *testing.T) {
 		testcluster.Check(t, err)
 	}
 	s.Want("65|65", "SELECT count(*), count(DISTINCT id) FROM a")
+}
+
+// Shard 0 is short of backends from 8 on, and eight waiters have a pass.
+func TestThoseThatMadeWayObeyTheirTimeouts(t *testing.T) {
+	const waiters = 12
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1, ShardFlags: []string{"--max-backends=16"}})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE a (k int)", "SELECT create_distributed_table('a', 'k')")
+	const keyOn, insert = "SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = %d", "INSERT INTO a VALUES (%d)"
+	here, there := s.Int(keyOn, 0), s.Int(keyOn, 1)
+	var sessions []testcluster.Session
+	for range waiters {
+		w := c.Session(t, 0)
+		w.RunEach("SET sluice.retry_timeout = '10min'", "BEGIN ISOLATION LEVEL READ COMMITTED")
+		w.Run(insert, here)
+		w.Run("SET LOCAL statement_timeout = '5s'")
+		sessions = append(sessions, w)
+	}
+	testcluster.Check(t, c.Kill(c.Primary(t, 1).Name))
+	s.Run("SET sluice.retry_timeout = '4s'")
+	s.Fails("40001", fmt.Sprintf(insert, there)) // so the shard has been gone for too long for any pass
+	var answers []func() (string, error)
+	for _, w := range sessions {
+		answers = append(answers, w.Start(insert, there))
+	}
+	for _, answer := range answers {
+		_, err := answer()
+		testcluster.WantError(t, err, "57014")
+	}
+}
+
+func TestWorkThatAnyShardCanDoNeedsNoneInParticular(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE a (k int)", "SELECT create_distributed_table('a', 'k')", "CREATE TABLE r AS SELECT 7 AS n", "SELECT create_reference_table('r')")
+	s.Run("SELECT FROM a WHERE k = %d", s.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1"))
+	hung := c.Primary(t, 1).PID
+	testcluster.Check(t, syscall.Kill(hung, syscall.SIGSTOP))
+	defer func() { testcluster.Check(t, syscall.Kill(hung, syscall.SIGCONT)) }()
+	s.Want("7", "SELECT n FROM r")
+	// A commit's record goes to a shard that its session's number picks.
+	for range 12 {
+		recorder := c.Session(t, 0)
+		id := recorder.Run("BEGIN; SELECT sluice.transaction_id()")
+		recorder.Run("COMMIT")
+		if got := recorder.Outcome(id); got != "committed" {
+			t.Errorf("its outcome is %s", got)
+		}
+	}
 }

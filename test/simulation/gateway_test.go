@@ -68,6 +68,7 @@ func (e env) Oracle() (uint64, bool) {
 	return e.gateway.beats.asker.Latest().Beat.Tick, e.holder.pauses > 0
 }
 func (e env) Replayable() bool         { return !e.exposed }
+func (env) Serving(near int) int       { return near }
 func (e env) HotRows() *debt.HotRows   { return &e.gateway.hotRows }
 func (e env) Wake(bool)                { e.wake() }
 func (env) Committed(int)              {}

@@ -77,6 +77,7 @@ func (x *Executor) askAfterFailure(env *Env, statement shardwire.Statement) erro
 func (e *Env) outside(statement shardwire.Statement) shardwire.Request {
 	r := shardwire.Request{
 		Role: e.Role, Settings: e.Settings, LockTimeout: e.LockTimeout, Schema: e.Catalog.Version, Statements: []shardwire.Statement{statement},
+		Flags: shardwire.If(statement.Options&shardwire.Describe != 0, shardwire.Urgent),
 	}
 	r.Attempt.Key = r.Attempt.WithPID(e.Host.BackendPID())
 	return r

@@ -112,6 +112,9 @@ func (r *Run) send(b txn.Batch) (err error) {
 	if b.Times = r.times; r.env.Catalog.Deferrable {
 		b.Flags |= shardwire.Deferrable
 	}
+	if !slices.ContainsFunc(r.statements, func(s Statement) bool { return !s.Plan.Oversees }) && len(r.statements) > 0 {
+		b.Flags |= shardwire.Urgent
+	}
 	if r.session.near = r.env.near; len(r.parts) > 0 {
 		r.session.Last = r.parts[len(r.parts)-1].Shard
 	}

@@ -44,7 +44,7 @@ func (s source) planIn(turn *seat) (_ *Plan, err error) {
 	if len(statements) > 1 {
 		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
 	}
-	names := bareNames(statements[0].Stmt)
+	names, oversees := bareNames(statements[0].Stmt), s.oversees(statements[0].Stmt)
 	statement, err := s.classify(statements[0].Stmt)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,9 @@ func (s source) planIn(turn *seat) (_ *Plan, err error) {
 	case *Prepare, *DDL:
 		s.params = 0 // any $n in them belongs to what they define
 	}
-	return s.newPlan(statement, names), nil
+	p := s.newPlan(statement, names)
+	p.Oversees = oversees
+	return p, nil
 }
 
 // contain turns a panic into an error. The planner walks trees that PostgreSQL has

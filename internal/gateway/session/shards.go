@@ -104,6 +104,7 @@ func (s *session) ask(shard int, v *settings.Values, st shardwire.Statement) (me
 		st.Access = st.Access.OnlyCatalogs()
 	}
 	request := shardwire.Request{Role: s.user, Settings: v.Backend, LockTimeout: v.LockTimeout, Statements: []shardwire.Statement{st}}
+	request.Flags = shardwire.If(st.Access.NoCode(), shardwire.Urgent) // a login may be waiting
 	request.Attempt.Key = request.Attempt.WithPID(s.key.PID)
 	cluster := s.server.config.Shards
 	read := func(ctx context.Context, shard int) (err error) {

@@ -23,8 +23,8 @@ func (t *Txn) open(r *Run) error {
 	first := t.core.Tries() == 0
 	claim := admit.Retry
 	switch {
-	case b.Flags.Has(shardwire.ChangesSchema):
-		// These take turns at the schema's lock, so they cannot crowd a shard.
+	case b.Flags.Has(shardwire.ChangesSchema | shardwire.Urgent):
+		// The former take turns at the schema's lock, so they cannot crowd a shard.
 		claim = admit.Holding
 	case first && (t.options.Level == Autocommit || t.options.ReadOnly) && !b.Changes() && !b.More && !isLarge(b):
 		claim = admit.Reading

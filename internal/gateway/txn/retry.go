@@ -36,6 +36,10 @@ func (t *Txn) Retry(cause error) error {
 	pause, left, again := t.core.Backoff(restart)
 	patience := t.core.Patience()
 	lethal := t.core.Lethal()
+	// Any shard may do for its reads. If not, the next attempt waits for this one, and holds no lock meanwhile.
+	if restart.Cause == attempt.Outage && !t.core.Wrote() {
+		restart = &attempt.RestartError{Err: restart.Err, Label: restart.Label}
+	}
 	t.unlock()
 	if lethal != nil {
 		t.place.Leave()
@@ -52,7 +56,9 @@ func (t *Txn) Retry(cause error) error {
 		}
 		again = err == nil && (t.out == nil || t.out.Rewind())
 	} else if restart.Cause == attempt.Straggler {
-		_ = t.backOff(restart, time.Millisecond, patience) // whatever ends the wait, the transaction must run again
+		if err := t.backOff(restart, time.Millisecond, patience); err != nil && !IsRestart(err) {
+			return err
+		}
 	}
 	if !again {
 		t.place.Leave()

@@ -33,6 +33,7 @@ type env Txn
 
 func (*env) Now() time.Duration           { return time.Since(epoch) }
 func (e *env) Shards() int                { return e.manager.config.Shards.Count() }
+func (e *env) Serving(near int) int       { return e.manager.config.Shards.ServingFrom(near) }
 func (e *env) Clock() timestamp.Timestamp { return e.manager.config.Shards.Clock() }
 func (e *env) HotRows() *debt.HotRows     { return &e.manager.hotRows }
 func (e *env) Replayable() bool           { return e.replayable }

@@ -14,6 +14,8 @@ const (
 	// Work that holds backends elsewhere gives up sooner, which breaks cycles of waits for backends.
 	begunPatience    = 2 * time.Second
 	startingPatience = 5 * time.Second
+	// unladenPatience is for a transaction that has begun and holds none.
+	unladenPatience = 30 * time.Second
 	// gridlockPatience is for work that holds an awaited turn, or backends elsewhere, when this shard has
 	// none left. Those who have them may be waiting for it, and no probe follows such a cycle.
 	gridlockPatience = 50 * time.Millisecond
@@ -36,6 +38,8 @@ const (
 	starting
 	// bulk is a long transfer. Those together get a quarter.
 	bulk
+	// urgent may have half of what even reads leave.
+	urgent
 	classes
 )
 
@@ -65,6 +69,8 @@ func (s *shares) limit(k class) int {
 	switch k {
 	case reading:
 		return s.size - s.size/16 // the rest are for shared reads
+	case urgent:
+		return s.size - s.size/32
 	case begun:
 		return s.size - s.size/8
 	}
@@ -86,7 +92,7 @@ func (s *shares) admits(b *Branch) bool {
 	if held := s.roles[r.Role]; k == starting && (held == nil || *held < min(roleMinimum, s.size/16)) {
 		k = begun
 	}
-	if b.share.whole && s.whole < s.size/32 {
+	if b.share.whole && s.whole < s.size/32 && k != urgent {
 		k = reading // a few go on, however many backends idle transactions keep
 	}
 	return s.used < s.limit(k) && (k != bulk || s.bulk < max(s.size/4, 1)) &&
@@ -124,6 +130,8 @@ func backendResource(k class) waits.Resource {
 func (b *Branch) classify() class {
 	r := b.Request
 	switch {
+	case r.Flags.Has(shardwire.Urgent):
+		return urgent
 	case r.Flags.Has(shardwire.Bulk), r.Flags.Has(shardwire.Pauses) && r.Then == shardwire.Release:
 		return bulk
 	case r.Then == shardwire.Release && !r.Changes():
@@ -154,12 +162,15 @@ func (c *Core) takeShare(b *Branch) (bool, *Failure) {
 		c.join(b, backendResource(b.share.class))
 	}
 	patience := startingPatience
-	if b.share.class == begun {
+	laden := !r.Flags.Has(shardwire.Unladen)
+	if b.share.class == begun && laden {
 		patience = begunPatience
+	} else if !laden && !r.Flags.Has(shardwire.Starting) && r.Then != shardwire.Release {
+		patience = unladenPatience
 	}
 	// It differs among attempts, so that those in a cycle do not all give up together.
 	gridlock := gridlockPatience + time.Duration((r.Attempt.Session+uint64(r.Attempt.N)*37)%200)*time.Millisecond
-	holdsElsewhere := r.Then != shardwire.Release && (b.share.class == begun || r.Flags.Has(shardwire.NoWait))
+	holdsElsewhere := laden && r.Then != shardwire.Release && (b.share.class == begun || r.Flags.Has(shardwire.NoWait))
 	switch waited := c.now - b.wait.Since; {
 	case waited >= patience && r.Flags.Has(shardwire.Starting):
 		return false, overloaded("no backend came free on a shard")
@@ -184,7 +195,7 @@ func (c *Core) leaveShare(b *Branch) {
 		delete(c.shares.roles, b.Request.Role)
 	}
 	for k := range classes {
-		for c.shares.used < c.shares.limit(reading) {
+		for c.shares.used < c.shares.limit(urgent) {
 			queue := c.waits.Queue(backendResource(k))
 			i := slices.IndexFunc(queue, func(w *waits.Waiter[*Branch]) bool { return c.shares.admits(w.Owner) })
 			if i < 0 {

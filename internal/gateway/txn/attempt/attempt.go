@@ -34,6 +34,8 @@ type Env interface {
 	Now() time.Duration
 	// Shards returns how many there are.
 	Shards() int
+	// Serving returns the first shard from near on that is in good order, or else near.
+	Serving(near int) int
 	// Clock returns the highest timestamp that any shard has shown this gateway.
 	Clock() timestamp.Timestamp
 	// Oracle returns the last tick received, and whether the oracle has stopped answering.

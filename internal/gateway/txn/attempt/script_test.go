@@ -42,6 +42,7 @@ type scriptEnv script
 
 func (e *scriptEnv) Now() time.Duration         { return e.now }
 func (*scriptEnv) Shards() int                  { return 3 }
+func (*scriptEnv) Serving(near int) int         { return near }
 func (e *scriptEnv) Clock() timestamp.Timestamp { return e.clock }
 func (e *scriptEnv) Oracle() (uint64, bool)     { return 1, e.silent }
 func (e *scriptEnv) Replayable() bool           { return !e.exposed }
