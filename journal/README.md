@@ -74,6 +74,9 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [portions](portions.md) | Do exports delay checkouts by how long their backends run at a stretch? |
 | | [real-shape](real-shape.md) | What makes transactions late with all the data, four exports and both kills? |
 | | [chores](chores.md) | How can work that no client waits for give way? |
+| | [any-crowd](any-crowd.md) | Why does admission no longer guess the kind of load, and how fast may it refuse? |
+| | [listed-keys](listed-keys.md) | How do statements that lock the same rows on several shards stop deadlocking? |
+| | [prepared-shares](prepared-shares.md) | How many prepared transactions may one home leave on a shard? |
 | | [refusals](refusals.md) | When do refusals begin, and why did 10,000 sessions cost so much? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |

@@ -53,3 +53,18 @@ Declaring alone made the restarts more common, because statements no longer wait
 ## Statements outside transactions
 
 `CREATE INDEX CONCURRENTLY` commits on each shard by itself, so its id read as `aborted`. A last small transaction now commits under that id, and if a lookup has fenced it the index is dropped. That transaction also [gives the index its name](bugs/concurrent-index-twice.md). A drop cannot be undone in that way. It first marks the index invalid on all shards at once, and removes it from shard 0 last, so a failure leaves what PostgreSQL would. Its id then reads as `aborted`, although the index is invalid.
+
+## Under load on many shards
+
+`ADD COLUMN` [never ended](bugs/alter-table-starves-under-load.md) at half of capacity on 64 shards. Each polite round waited for one shard's slowest holder, and let new ones into all the others. And the DDL was the youngest in every deadlock, so it began again from the first round.
+
+| Option | Verdict |
+| --- | --- |
+| Always insist | One holder that goes on to a further shard would get 40001 on an idle cluster. |
+| Hold new users of the table at the gateways, and let its holders pass | Nobody would restart. But every gateway must take part in each `ALTER`, and know which tables each transaction has. |
+| Insist if over three shards are busy | One checkout may hold eight. |
+| **Be polite while at most eight shards are busy, and each round's first busy shard lies past the last one's** | Chosen. Old holders only leave, so an earlier shard that is busy again means steady traffic. `LOCK` learns only of the first busy shard, and can use the same rule. |
+
+DDL that insists at once keeps shard 0's work, where it used to run twice. From its first wait it counts as older than any ordinary transaction, and makes way only for a shard that is silent. A move does neither, since it is meant to give way and come again.
+
+On 24 shards behind 40 ms, on six crowded cores, three `ALTER`s took 3.9, 9.2 and 4.2 s, in one run. Before, most got 40001 or had not ended after 20 s. What remains is the wait for holders that stand in a hot row's queue. The aim of 5 s on separate machines has not been measured.

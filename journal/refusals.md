@@ -1,5 +1,7 @@
 # Refusals: one patience for each cause, and a bound on reads
 
+*[Any crowd](any-crowd.md) has since replaced the guess between open and closed loops.*
+
 [The rules before these](overload.md#closed-and-open-loops) had four faults. A closed loop of over 2,048 sessions was refused. So was a failover's backlog, once its five seconds were over. With 10,000 sessions a third to two thirds of the goodput was lost, in either loop. And the last fix had been taken back, since its model test failed one run in five.
 
 Local runs have 2 shards of 3 and one gateway on three cores, the client on a fourth, and the data in memory. Other work shared those cores: 300 sessions made from 5,400 to 10,900 statements a second. Each figure is one run of `pellbrook --exports 0`.

@@ -1,9 +1,13 @@
-# A large overload builds a backlog in its clients
+# One fault under overload left a backlog for good
 
-**This bug is open.** One [run at full size](../where-the-time-goes.md#with-a-round-trip-of-25-ms) showed it, on machines that served two thirds of what was offered.
+**Found by** a model running 64 shards on separate machines.
 
-**How it shows.** Gateways refused 24% of the transactions, which was too few. The 20,000 sessions stayed busy, the clients fell 15 s behind, and they gave up another 10%.
+**How it showed.** After a zone was cut off for 20 s the median was 15 s, to the end of the run. On one machine a gateway's restart did the same. The benchmark's progress also showed no refusals, since it booked them to the second in which they were due.
 
-**Cause.** Not looked into. A transaction waited 145 to 263 ms for admission on average, where calmer runs had 29 to 41. A pool whose sessions are all busy may then pass for a closed loop, which is not refused.
+**Cause.** A gate refused only clients that it had seen pause, and behind a backlog none does.
 
-**Fix.** None yet.
+**Fix.** It [refuses any crowd](../any-crowd.md) that does not shrink. The progress counts refusals as they come.
+
+**Cost.** A closed loop with over 400 sessions waiting at one gateway is refused, unless that has `--admission-delay 10s`.
+
+**Test.** `TestABacklogThatNewSessionsBringIsShed` and `TestAnOverloadIsShedAgainAfterALongOutage` in `internal/gateway/admit`.

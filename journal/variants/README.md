@@ -6,6 +6,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | --- | --- | --- |
 | [epoch-causes](epoch-causes.patch), whose switches were never timed | 6a0b8132 | [last-shares](../last-shares.md) |
 | [closed-loop-turns](closed-loop-turns.patch), run by its `turns.py` | 6a0b8132 | [main-job-figures](../main-job-figures.md#twenty-shards-before-and-after-patient-clients) |
+| [guess-the-loop](guess-the-loop.patch), the gate alone; its callers are in 4b03981b | The commit that adds it | [any-crowd](../any-crowd.md) |
 | [guessing-poolers](guessing-poolers.patch), which still gives wrong answers | bfcc4d14 | [the bug](../bugs/pooler-gives-anothers-id.md) |
 | [scheduling-switches](scheduling-switches.patch); [quieter-members](quieter-members.patch) | c4b7ad92; 5269cf16 | [fixed-costs](../fixed-costs.md) |
 | [machine-window-switches](machine-window-switches.patch), with a file of numbers in `KNOBS` | The commit that adds it | [machine-windows](../machine-windows.md), [fixed-costs](../fixed-costs.md) |

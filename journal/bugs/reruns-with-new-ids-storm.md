@@ -1,0 +1,13 @@
+# Reruns with new ids stormed at a hot row
+
+**Found by** a model testing the limits.
+
+**How it showed.** 300 sessions had 8 to 9 restarts for each commit if a rerun drew a new id, and 0.8 if not.
+
+**Cause.** A rerun was known by its first statement's keys too, so it lost its place in the row's queue.
+
+**Fix.** For that place only the text counts. There is now about one restart for each commit.
+
+**Cost.** Another transaction of that text, after a 40001, may queue for a row that it does not want, for up to a second.
+
+**Test.** `TestRerunQueuesFirstForTheRowThatItLost` in `internal/gateway/txn/attempt`.
