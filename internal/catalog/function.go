@@ -86,6 +86,8 @@ type Function struct {
 	Language, Source string
 	// Extension is the one that a compiled function belongs to.
 	Extension string
+	// EqualsFrom is as for a view, if the body is kept parsed.
+	EqualsFrom []string
 	// BodyLength is how much of Source is a body that PostgreSQL keeps as text.
 	BodyLength int
 	// Implicit says that an operator, cast, aggregate or domain calls it, so that no statement names it.

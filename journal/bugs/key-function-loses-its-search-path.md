@@ -14,10 +14,15 @@ Sluice computed those entries under the path `pg_catalog`, which the key's print
 
 The statement is parsed under `pg_catalog`, and planned and run under the writers' path. See [Indexes and paths](../index-copies.md).
 
+## Siblings
+
+- A row that changed shards was deleted under `pg_catalog`, and stored under the path of the owner's sessions. Its old entry stayed, so the update got a false 23505. Both now have the second path.
+- A printed default or `RETURN` body lost the operator of a simple `CASE` on `citext`, and compared as `text` if the session's path lacked that schema. Views were refused for this already, and these two now are too.
+
 ## Cost
 
 One function call for each such statement. Writes are as they were.
 
 ## Test
 
-`TestAKeysFunctionRunsUnderItsWritersPath` in `test/twins`.
+`TestAKeysFunctionRunsUnderItsWritersPath` and `TestPrintedCodeKeepsItsOperators` in `test/twins`.

@@ -157,6 +157,27 @@ func TestAKeysFunctionRunsUnderItsWritersPath(t *testing.T) {
 	}
 }
 
+func TestPrintedCodeKeepsItsOperators(t *testing.T) {
+	s := newScene(t, small)
+	const isOpen = "CASE 'OPEN'::citext WHEN 'open' THEN 1 ELSE 0 END + (random() * 0)::int"
+	s.Run("ALTER DATABASE sluice SET search_path = public, ext")
+	s.RunEach(indexedSchema, "CREATE TABLE t (id int, login text, status citext); CREATE UNIQUE INDEX ON t (login) WHERE is_open(status)",
+		"CREATE TABLE keyed (k int DEFAULT "+isOpen+"); CREATE TABLE copied (k int DEFAULT "+isOpen+")",
+		"SELECT create_distributed_table('t', 'id'), create_distributed_table('keyed', 'k'), create_reference_table('copied')",
+		"INSERT INTO t SELECT g, 'user' || g, 'OPEN' FROM generate_series(1, 12) g",
+		"CREATE FUNCTION opened() RETURNS bigint LANGUAGE sql RETURN (SELECT sum(CASE status WHEN 'open' THEN 1 ELSE 0 END) FROM t)",
+		"CREATE FUNCTION spelled() RETURNS bigint LANGUAGE sql RETURN (SELECT count(nullif(id, 0)) FROM t WHERE status = 'open')")
+	s.Want("UPDATE 12", "UPDATE t SET id = id + 1000")
+	s.Want("12|12", "DELETE FROM t; INSERT INTO t SELECT g, 'user' || g, 'OPEN' FROM generate_series(1, 12) g; SELECT opened(), spelled()")
+	inserts := []string{"INSERT INTO keyed DEFAULT VALUES RETURNING k", "INSERT INTO copied DEFAULT VALUES RETURNING k"}
+	for _, insert := range inserts {
+		s.Want("1", "%s", insert)
+	}
+	s.Run("SET search_path = public")
+	s.Fails("0A000", append(inserts, "SELECT opened()")...)
+	s.Want("12", "SELECT spelled()")
+}
+
 func TestATableMovesAfterACancelledReindex(t *testing.T) {
 	s := newScene(t, small)
 	s.RunEach("CREATE TABLE t (a int PRIMARY KEY, b int, body text)", "SELECT create_distributed_table('t', 'a')", "INSERT INTO t SELECT g, -g, 'x' FROM generate_series(1, 30) g")

@@ -17,3 +17,13 @@ END $$;
 -- has been parsed and, from a condition above a subquery, before that subquery's functions and indexes are looked into.
 CREATE FUNCTION sluice.use_code_path(target text, session text) RETURNS boolean LANGUAGE sql IMMUTABLE SECURITY DEFINER
   RETURN set_config('search_path', pg_sluice.code_path(target, session), true) IS NOT NULL;
+
+-- Returns a value that was computed from a printed default, whose operators are in those schemas.
+CREATE FUNCTION sluice.within_path(value anyelement, schemas name[]) RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF NOT schemas OPERATOR(pg_catalog.<@) pg_catalog.current_schemas(true) THEN
+    RAISE feature_not_supported USING MESSAGE = 'across shards, a default cannot compare with an operator outside the search path',
+      HINT = pg_catalog.format('Add %s to search_path.', pg_catalog.array_to_string(schemas, ', '));
+  END IF;
+  RETURN value;
+END $$;

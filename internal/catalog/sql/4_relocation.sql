@@ -85,7 +85,7 @@ BEGIN
   LOOP
     IF cardinality(batch.places) <> cardinality(pg_sluice.write_as_owner(batch.target, format('WITH gone AS (
         DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.tid[]) RETURNING NULL) SELECT ARRAY(TABLE gone)', batch.target),
-      batch.places, 'pg_catalog, pg_temp')) THEN
+      batch.places, sluice.usual_path(batch.target) || ', pg_temp')) THEN -- a key's functions run for its notes
       RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('a row of %s was changed again while it moved to another shard', batch.target),
         HINT = 'Change the shard key in a statement of its own.';
     END IF;

@@ -78,6 +78,21 @@ BEGIN
     JOIN pg_attribute ON attrelid = relation AND attnum = number);
 END $$;
 
+-- The operator's schema for each use of a user's "=" in a stored tree. Some forms are printed without their operator.
+CREATE FUNCTION pg_sluice.equals_from(tree pg_node_tree) RETURNS name[] LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+  RETURN (SELECT array_agg(nspname ORDER BY nspname) FROM regexp_matches(tree::text, ' :opno (\d{5,10}) ', 'g') AS used (number)
+    JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace WHERE o.oid >= 16384 AND oprname = '=');
+END $$;
+
+-- A default with such a form is refused under a search path that would give it another operator.
+CREATE FUNCTION pg_sluice.print_default(tree pg_node_tree, target oid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+  schemas CONSTANT name[] := CASE WHEN tree::text ~ '[{](DISTINCTEXPR|NULLIFEXPR|CASETESTEXPR) ' THEN pg_sluice.equals_from(tree) END;
+BEGIN
+  RETURN CASE WHEN schemas IS NULL THEN pg_get_expr(tree, target) ELSE format('sluice.within_path(%s, %L)', pg_get_expr(tree, target), schemas) END;
+END $$;
+
 CREATE FUNCTION sluice.describe_columns(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object(
@@ -93,8 +108,8 @@ BEGIN
       WHEN attidentity <> '' THEN format('sluice.nextval(%L::regclass)', s.sequence::regclass)
       WHEN atthasdef AND to_regproc('sluice.' || sluice.stand_in_name(target, attname)) IS NOT NULL
         THEN format('sluice.%s()', sluice.stand_in_name(target, attname))
-      WHEN atthasdef THEN (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = target AND adnum = a.attnum)
-      ELSE pg_get_expr(typdefaultbin, 0) END,
+      WHEN atthasdef THEN (SELECT pg_sluice.print_default(adbin, adrelid) FROM pg_attrdef WHERE adrelid = target AND adnum = a.attnum)
+      ELSE pg_sluice.print_default(typdefaultbin, 0) END,
     'Sequence', s.sequence::bigint) ORDER BY a.attnum)
   FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
   LEFT JOIN LATERAL (
@@ -250,10 +265,7 @@ BEGIN
     'Barrier', CASE WHEN c.relkind = 'v' THEN sluice.is_on(c.reloptions, 'security_barrier') END,
     'Equals', (SELECT array_agg(DISTINCT oprcode::oid::bigint) FROM pg_depend JOIN pg_operator o ON o.oid = refobjid
       WHERE classid = 'pg_rewrite'::regclass AND objid = ANY (query) AND refclassid = 'pg_operator'::regclass AND oprname = '='),
-    'EqualsFrom', CASE WHEN c.relkind IN ('v', 'm') THEN (SELECT array_agg(nspname ORDER BY nspname)
-      FROM pg_rewrite w, regexp_matches(ev_action::text, ' :opno (\d{5,10}) ', 'g') AS used (number)
-      JOIN pg_operator o ON o.oid = number[1]::oid JOIN pg_namespace n ON n.oid = oprnamespace
-      WHERE w.oid = ANY (query) AND o.oid >= 16384 AND oprname = '=') END,
+    'EqualsFrom', CASE WHEN c.relkind IN ('v', 'm') THEN (SELECT pg_sluice.equals_from(ev_action) FROM pg_rewrite WHERE oid = ANY (query)) END,
     'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type <> '1' AND NOT (c.relkind = 'v' AND pg_get_ruledef(oid) LIKE '% DO INSTEAD NOTHING;'
       AND EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, target, 'e')))), -- as on PostGIS's geometry_columns
     'Reads', array_remove(sluice.used_by('pg_rewrite', query, 'pg_class') || sluice.used_by('pg_policy', policies, 'pg_class'), target::bigint)
@@ -303,7 +315,7 @@ BEGIN
     'Declared', label IS NOT NULL, 'KeyArgument', substring(label FROM '\d+')::int, 'Implicit', sluice.is_implicit(target),
     'Extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
       WHERE (classid, objid, deptype) = ('pg_proc'::regclass, target, 'e') AND lanname IN ('c', 'internal')),
-    'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
+    'EqualsFrom', pg_sluice.equals_from(prosqlbody), 'Language', lanname, 'BodyLength', octet_length(prosrc), 'Source', CASE
       WHEN prokind = 'a' THEN (SELECT concat('SELECT ', string_agg(format('%s.%I(%s)', s.pronamespace::regnamespace, s.proname,
           array_to_string(array_fill('NULL'::text, ARRAY[s.pronargs]), ', ')), ', '))
         FROM pg_aggregate JOIN pg_proc s ON s.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn)

@@ -15,7 +15,8 @@ func Body(cat *catalog.Catalog, path catalog.Path, f *catalog.Function, argument
 	hidesName := false
 	tree.Each(body, func(a *pg.Alias) { hidesName = hidesName || a.Aliasname == f.Name })
 	tree.Each(body, func(v *pg.RangeVar) { hidesName = hidesName || v.Relname == f.Name && v.Alias == nil })
-	if hidesName || tree.Any(body, impliesEquals) && cat.OperatorFunctions(nil, "", "=") != nil {
+	unseen := slices.ContainsFunc(impliedFrom(f.EqualsFrom, body), func(schema string) bool { return !slices.Contains(path, schema) })
+	if hidesName || tree.Any(body, impliesEquals) && (unseen || cat.OperatorFunctions(nil, "", "=") != nil) {
 		return nil
 	}
 	KeepBindings(cat, path, body)

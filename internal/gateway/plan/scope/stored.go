@@ -108,7 +108,7 @@ func CheckBindings(cat *catalog.Catalog, path catalog.Path, view *catalog.Relati
 		if slices.ContainsFunc(cat.OperatorFunctions(path, "", "="), func(f *catalog.Function) bool { return !slices.Contains(view.Equals, f.OID) }) {
 			return sqlerr.Unsupported("Compare with ON and an explicit operator.", cannot+`"=" is overloaded`, view.Name)
 		}
-		for _, schema := range impliedFrom(view, definition) {
+		for _, schema := range impliedFrom(view.EqualsFrom, definition) {
 			if !slices.Contains(path, schema) {
 				return sqlerr.Unsupported(fmt.Sprintf("Add %s to search_path.", schema), cannot+"it compares with an operator outside the search path", view.Name)
 			}
@@ -123,8 +123,8 @@ func CheckBindings(cat *catalog.Catalog, path catalog.Path, view *catalog.Relati
 }
 
 // impliedFrom returns the schemas of the users' "=" operators that a definition uses without writing them out.
-func impliedFrom(view *catalog.Relation, definition *pg.Node) []string {
-	schemas := slices.Clone(view.EqualsFrom)
+func impliedFrom(equalsFrom []string, definition *pg.Node) []string {
+	schemas := slices.Clone(equalsFrom)
 	tree.Walk(definition, func(n *pg.Node) bool {
 		schema, name := tree.Name(slices.Concat(n.GetAExpr().GetName(), n.GetSubLink().GetOperName()))
 		if i := slices.Index(schemas, schema); name == "=" && i >= 0 {
