@@ -93,7 +93,9 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
 	sudden := l.pressed < 3*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
 	hurried := s.phase == surging || s.phase == refusing && l.overdue(delay)
-	l.newestFirst = (hurried || sudden) && !l.overdue(longWait*delay)
+	// Once waiters give up, the oldest are about to, and would take a backend only to be cancelled there.
+	l.forsaken = max(l.forsaken-1, 0)
+	l.newestFirst = (hurried || sudden) && !l.overdue(longWait*delay) || l.forsaken > 0
 }
 
 func (l *line) overdue(limit time.Duration) bool {

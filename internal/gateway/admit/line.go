@@ -26,6 +26,8 @@ type line struct {
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
+	// forsaken counts down the intervals since a waiter gave up.
+	forsaken int
 	// short is how many may wait during refusals.
 	short int
 	// arrived counts those that joined the queue in this interval.

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -150,5 +151,43 @@ func TestACrowdOfReadsWaitsAtTheGateBeforeCongestionShows(t *testing.T) {
 			}
 		})
 		s.loopOver(10_000, time.Second, func(*rand.Rand) *shard { return s })
+	})
+}
+
+// Too few wait for any to be refused. Each gives up after a second, at the gate or on the shard.
+func TestAnOverloadWhoseClientsGiveUpKeepsItsGoodput(t *testing.T) {
+	const timeout, lasting = time.Second, 20 * time.Second
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.service = 200 * time.Millisecond
+		all, served := s.group(), 0
+		for began := time.Now(); time.Since(began) < lasting; s.sleep(s.service / time.Duration(2*s.workers.size)) {
+			all.Go(func() {
+				var place Place
+				defer place.Leave()
+				deadline := time.Now().Add(timeout)
+				s.after(timeout, func() {
+					if place.Forsake(); place.queue != nil {
+						verdict := place.verdict
+						place.Leave()
+						s.tell(verdict, context.DeadlineExceeded)
+					}
+				})
+				if _, err := s.enter(&place, 0, New); err != nil {
+					return
+				}
+				queued := time.Now()
+				s.workers.acquire()
+				s.gate.Report(0, Sample{Queued: time.Since(queued)})
+				s.sleep(min(s.service, time.Until(deadline)))
+				if s.workers.release(); time.Now().Before(deadline) {
+					served++
+				} else {
+					place.Forsake()
+				}
+			})
+		}
+		if all.Wait(); served < 1600*8/10 {
+			t.Errorf("%d were served in time, of 1,600 that could be", served)
+		}
 	})
 }

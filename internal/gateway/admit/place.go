@@ -13,10 +13,11 @@ type Place struct {
 	gate           *Gate
 	machine, shard ticket
 	claim          Claim
-	// since is when it began to wait, if it has.
-	since   time.Time
-	queue   *[]*Place  // nil unless it is waiting
-	verdict chan error // nil unless it has waited
+	// since and until are when it began and ceased to wait, if it has, and awaited is the line.
+	since, until time.Time
+	awaited      *line
+	queue        *[]*Place  // nil unless it is waiting
+	verdict      chan error // nil unless it has waited
 	// refusedIn is the last spell that refused it. That outlasts Leave, since a session uses one Place for all its transactions.
 	refusedIn int
 }
@@ -53,6 +54,19 @@ func (p *Place) Leave() {
 	p.shard.discount()
 	p.machine.discount()
 	*p = Place{refusedIn: p.refusedIn}
+}
+
+// Forsake says that the client has given up, by a timeout, a cancel or a hang-up. That counts if most of its time went in the queue.
+func (p *Place) Forsake() {
+	g := p.gate
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.awaited != nil && (p.until.IsZero() || p.until.Sub(p.since) > time.Since(p.until)) {
+		p.awaited.forsaken = lifetime
+	}
 }
 
 // WaitsFor says that the attempt waits for a shard that seems to be in trouble. It then counts in no other shard's window.
@@ -115,7 +129,7 @@ func (p *Place) wait(l *line) {
 		p.queue, l.retries = &l.retries, append(l.retries, p)
 		return
 	}
-	p.queue, l.queue = &l.queue, append(l.queue, p)
+	p.queue, p.awaited, l.queue = &l.queue, l, append(l.queue, p)
 	if l.arrived++; p.gate.shedding.phase == refusing && len(l.queue) > l.short {
 		l.refuse(p)
 	}
@@ -134,6 +148,7 @@ func (p *Place) leaveQueue() {
 // answer ends p's wait, if it has had one.
 func (p *Place) answer(verdict error) {
 	if p.verdict != nil {
+		p.until = time.Now()
 		p.gate.tell(p.verdict, verdict)
 	}
 }

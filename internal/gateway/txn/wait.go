@@ -45,6 +45,7 @@ func (t *Txn) interrupted() error {
 	if t.interrupt.Load() == nil {
 		return nil
 	}
+	t.place.Forsake()
 	return *t.interrupt.Swap(nil)
 }
 
