@@ -169,7 +169,7 @@ var plantedBugs = []plantedBug{
 	{"a foreign key misses a parent that an import lacks", realTime,
 		edit{coreDir + "branch.go", "f.Err.Code == foreignKeyViolation &&", "false &&"}},
 	{"a change of the schema that a statement has waited for goes unnoticed", schemas,
-		edit{coreDir + "schema.go", "return c.outlives(r)", "return true"}},
+		edit{coreDir + "schema.go", "outputs:\n\t\treturn c.outlives(r)", "outputs:\n\t\treturn true"}},
 	{"a statement of several parts passes over any change of the schema", schemas,
 		edit{coreDir + "schema.go", "return missed &&", "return false && missed &&"}},
 	{"locks that were lost still count as unchanged rows", snapshots,
