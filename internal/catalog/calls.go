@@ -297,6 +297,7 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 	code := f.layout().With(routine.Calling{
 		Posted: posted, AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
+		Spell: c.speller(f), Spellings: c.transitionSpellings(f),
 		PerStatement: c.hasTrigger(f, (*Relation).asksToAct),
 		OnCopies:     slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})

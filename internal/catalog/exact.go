@@ -38,13 +38,14 @@ func (c *Catalog) Exactly(expr string, oid uint32) string {
 	case t.Kind != Array && t.Kind != Composite:
 		return expr
 	case t.Kind == Array:
-		parts = fmt.Sprintf("sluice.reshape(ARRAY(SELECT (%s)::pg_catalog.text FROM (SELECT pg_catalog.unnest(v)) AS sluice_items (item)), pg_catalog.concat(v)::pg_catalog.text[])", c.Exactly("item", t.Element))
+		parts = fmt.Sprintf("sluice.reshape(ARRAY(SELECT (%s)::pg_catalog.text FROM (SELECT pg_catalog.unnest(sluice_v)) AS sluice_items (sluice_item)), "+
+			"pg_catalog.concat(sluice_v)::pg_catalog.text[])", c.Exactly("sluice_item", t.Element))
 	default:
 		fields := make([]string, len(t.Fields))
 		for i := range fields {
-			fields[i] = c.Exactly("(v)."+sqltext.Quote(t.FieldNames[i]), t.Fields[i])
+			fields[i] = c.Exactly("(sluice_v)."+sqltext.Quote(t.FieldNames[i]), t.Fields[i])
 		}
 		parts = "sluice.spell(ROW(" + strings.Join(fields, ", ") + "))"
 	}
-	return fmt.Sprintf("(SELECT %s FROM (SELECT %s OFFSET 0) AS sluice_value (v) WHERE v IS DISTINCT FROM NULL)", parts, expr)
+	return fmt.Sprintf("(SELECT %s FROM (SELECT %s OFFSET 0) AS sluice_value (sluice_v) WHERE sluice_v IS DISTINCT FROM NULL)", parts, expr)
 }

@@ -38,6 +38,11 @@ func (c *Catalog) firesOnEachShard(f *Function) bool {
 	return c.hasTrigger(f, func(r *Relation, t Trigger) bool { return r.Kind == Distributed && !t.Row })
 }
 
+// HasTransitions reports whether f may be given transition tables.
+func (c *Catalog) HasTransitions(f *Function) bool {
+	return c.hasTrigger(f, func(_ *Relation, t Trigger) bool { return t.Transition })
+}
+
 // lacksRows reports whether a shard may have only some rows of f's transition tables.
 func (c *Catalog) lacksRows(f *Function) bool {
 	return c.hasTrigger(f, func(r *Relation, t Trigger) bool { return r.Kind == Distributed && !t.Row && t.Transition })

@@ -14,6 +14,9 @@ func (c *Catalog) mayPost(f *Function, site int) bool {
 	if !s.InsertsOneRow() || f.Volatility != Volatile {
 		return false
 	}
+	if _, known := f.calls[site].Spelled(c.speller(f)); !known {
+		return false
+	}
 	far := c.usage(s.Code, f, nil)
 	acts := far.Notices || far.Stores || far.Recalls || far.Holds || far.Traces || far.Unbounded || far.Calls || far.Defers || far.Turns
 	isSpecial := func(g *Function) bool { return g.Writes || g.ReturnsSet || g.Aggregate || g.Window }

@@ -96,6 +96,26 @@ func (c *Catalog) TriggersRowHas(f *Function, column string) bool {
 	return f != nil && slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return column == "" || r.ColumnIndex(column) >= 0 })
 }
 
+// VariableHas reports whether f has a variable of some name, or a trigger's row, that may have a field.
+func (c *Catalog) VariableHas(f *Function, name, field string) bool {
+	if f == nil || f.whole == nil {
+		return false
+	}
+	return slices.ContainsFunc(typing{c, f.whole, f}.variable(name, 0), func(oid uint32) bool {
+		return oid == pgtype.RecordOID || c.fieldOf([]uint32{oid}, field) != nil
+	})
+}
+
+// ResultColumns returns the names that a user's function gives its columns in FROM.
+func (c *Catalog) ResultColumns(f *Function) []string {
+	if row := c.TypeByOID(c.BaseType(f.Result)); row != nil && row.Kind == Composite {
+		return row.FieldNames
+	}
+	return slices.DeleteFunc(slices.Clone(f.Names), func(name string) bool {
+		return slices.ContainsFunc(f.Arguments, func(a Argument) bool { return a.Name == name })
+	})
+}
+
 func isTriggerRow(name string) bool { return name == "new" || name == "old" }
 
 // maxLikes ends a cycle of variables that have each other's types.

@@ -122,3 +122,14 @@ func TestATemporaryTableTakesNoFunctionOfAnotherShard(t *testing.T) {
 		s.Run("ROLLBACK")
 	}
 }
+
+func TestReturningOldBesideAVariable(t *testing.T) {
+	s := openBank(t, cluster)
+	s.Run(`CREATE FUNCTION close_rich(OUT had int) LANGUAGE plpgsql AS $$ DECLARE old accounts; BEGIN
+		old.balance := -1; DELETE FROM accounts WHERE id * 2 = 2 RETURNING old.balance INTO had; END $$`)
+	if s.Int("SHOW server_version_num") >= 180000 {
+		s.Fails("42702", "SELECT close_rich()")
+	} else {
+		s.Want("-1", "SELECT close_rich()")
+	}
+}

@@ -40,6 +40,8 @@ const (
 	WantHandedOn Want = "handed on"
 	// WantUnfetched is for a loop that fetches ahead where PostgreSQL's would not. Only volatile code can be given its Pace.
 	WantUnfetched Want = "unfetched"
+	// WantSpelling is for no statement. The answer is a query that prints the call's values exactly, or nothing if they do so anyway.
+	WantSpelling Want = "spelling"
 )
 
 // Calling says how a body is to call.
@@ -58,7 +60,11 @@ type Calling struct {
 	OnCopies bool
 	// PerStatement says that it is a statement-level trigger, which must act on only one of its statement's shards.
 	PerStatement bool
-	// firing is then the variable with the value of FiringSetting.
+	// Spellings is then SQL for the last argument of sluice.transition_query.
+	Spellings string
+	// Spell, unless all values print exactly, gives an expression that does so for a variable, or "" if its type is not known.
+	Spell func(variable string) string
+	// firing is a statement trigger's variable with the value of FiringSetting.
 	firing string
 	// Settings are those, besides the search path, that may not be the session's when it calls.
 	Settings []string
@@ -98,8 +104,8 @@ const FiringSetting = "sluice.firing"
 // askToAct uses catalog/sql/6_statement_triggers.sql. It sets the variable that has that secret.
 func (l *Layout) askToAct(how *Calling) string {
 	return fmt.Sprintf("IF pg_catalog.texteq(tg_level, 'STATEMENT') THEN DECLARE sluice_rows pg_catalog.json; BEGIN "+
-		"EXECUTE sluice.transition_query(tg_relid, tg_name) INTO sluice_rows; %s := sluice.begin_firing(tg_relid, tg_name, tg_op, sluice_rows); "+
-		"IF %[1]s IS NULL THEN RETURN NULL; END IF; END; END IF; ", how.firing)
+		"EXECUTE sluice.transition_query(tg_relid, tg_name, %s) INTO sluice_rows; %s := sluice.begin_firing(tg_relid, tg_name, tg_op, sluice_rows); "+
+		"IF %[2]s IS NULL THEN RETURN NULL; END IF; END; END IF; ", how.Spellings, how.firing)
 }
 
 // With returns the code with its calls. Each line keeps its number.
@@ -246,12 +252,37 @@ func (s *Site) arguments(want Want, bound Bound, how *Calling) string {
 	if how.firing != "" {
 		settings = fmt.Sprintf("pg_catalog.array_cat(%s, ARRAY['%s', %s])", settings, FiringSetting, how.firing)
 	}
-	return fmt.Sprintf("%s, '%s', %t, sluice.pack(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s", statement, want, how.Steady, values, bound.declarations(want), settings)
+	spelled, _ := bound.Spelled(how.Spell)
+	pack := Packer(!slices.Equal(spelled, bound.variables) || s.using != "" && how.Spell != nil)
+	return fmt.Sprintf("%s, '%s', %t, %s(ROW(%s), ARRAY[%s]::pg_catalog.text[]), %s", statement, want, how.Steady, pack, values, bound.declarations(want), settings)
 }
 
-// Arguments returns those of sluice.call for a volatile query whose parameters are some expressions.
-func Arguments(sql string, want Want, parameters, settings []string) string {
-	return new(Site).arguments(want, Bound{sql: sql, variables: parameters}, &Calling{Settings: settings})
+// Packer names the function that makes a call's arguments of a row. Inexact says that a value may not read back as it prints.
+func Packer(inexact bool) string {
+	if inexact {
+		return "sluice.pack_exactly"
+	}
+	return "sluice.pack"
+}
+
+// Spelled returns what Calling.Spell makes of the variables, and whether it knows them all.
+func (b Bound) Spelled(spell func(variable string) string) (spelled []string, known bool) {
+	if spell == nil {
+		return b.variables, true
+	}
+	for _, v := range b.variables {
+		spelled = append(spelled, spell(v))
+	}
+	return spelled, !slices.Contains(spelled, "")
+}
+
+// Arguments returns those of sluice.call for a volatile query whose parameters are some expressions. Inexact is as for Packer.
+func Arguments(sql string, want Want, parameters, settings []string, inexact bool) string {
+	how := &Calling{Settings: settings}
+	if inexact {
+		how.Spell = func(string) string { return "" }
+	}
+	return new(Site).arguments(want, Bound{sql: sql, variables: parameters}, how)
 }
 
 // ArgumentsUnder is Arguments for the rest of an earlier call's query, which must be read under that call's settings.

@@ -71,7 +71,7 @@ func (r siteReader) useCursor(i, end int, statement span, loopVariable string) {
 			name, private := c.names[position], r.unusedName(fmt.Sprint("argument", n))
 			values += fmt.Sprintf("%s %s := %s; ", private, c.types[position], oneLine(r.text(first, last)))
 			if r.mentions(end, statement.end, name) { // the loop's body must not see the parameter
-				query, c.kept = renamed(query, name, private), c.kept || r.ColumnsWin
+				query, c.kept = renamed(query, name, private, r.VariablesWin), c.kept || r.ColumnsWin
 			} else {
 				arguments += fmt.Sprintf("%s %s := %s; ", sqltext.Quote(name), c.types[position], private)
 			}
@@ -109,7 +109,8 @@ func (r siteReader) mentions(i, until int, name string) bool {
 }
 
 // renamed returns a query in which a variable has another name. Its columns keep theirs.
-func renamed(sql, from, to string) string {
+// Unless the variable wins, a call still fails if a column has its own name.
+func renamed(sql, from, to string, wins bool) string {
 	query := Statement(sql)
 	if query == nil {
 		return sql
@@ -126,7 +127,11 @@ func renamed(sql, from, to string) string {
 	for _, n := range b.candidates {
 		if ref := n.GetColumnRef(); ref != nil && !isLabel[n] && (len(ref.Fields) == 1 || !isTable) {
 			w := b.words[slices.IndexFunc(b.words, func(w Word) bool { return w.Start == int(ref.Location) })]
-			b.edits = append(append(b.edits, edit{w.Start, w.End, to}), b.labels[n]...)
+			mark := ""
+			if len(ref.Fields) == 1 && !wins {
+				mark = openName(from, false)
+			}
+			b.edits = append(append(b.edits, edit{w.Start, w.End, to + mark}), b.labels[n]...)
 		}
 	}
 	return applied(sql, b.edits)

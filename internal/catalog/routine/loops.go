@@ -79,11 +79,14 @@ func (r siteReader) fetching(l queryLoop, cursor string, pace Pace) []edit {
 	}
 }
 
-// assignment gives a loop's targets their row. EXECUTE sets ROW_COUNT, and a loop sets FOUND, which can be put back unless a variable hides it.
+// assignment gives a loop's targets their row. EXECUTE sets ROW_COUNT, and a loop sets FOUND, which must be put back unless a variable hides it.
 func (r siteReader) assignment(l queryLoop, cursor string) string {
 	targets := oneLine(r.text(l.keyword+1, l.query-1))
-	if !slices.ContainsFunc(r.words, func(w Word) bool { return w.Is("row_count") }) || l.hidesFound {
+	if !slices.ContainsFunc(r.words, func(w Word) bool { return w.Is("row_count") }) {
 		return fmt.Sprintf("EXECUTE sluice.loop_row(%s) INTO %s;", cursor, targets)
+	}
+	if l.hidesFound {
+		return fmt.Sprintf("FOR %s IN EXECUTE sluice.loop_row(%s) LOOP END LOOP;", targets, cursor)
 	}
 	return fmt.Sprintf("DECLARE %s_found boolean := found; BEGIN FOR %s IN EXECUTE sluice.loop_row(%[1]s) LOOP END LOOP; found := %[1]s_found; END;", cursor, targets)
 }

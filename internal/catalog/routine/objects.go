@@ -82,7 +82,7 @@ func (s *Site) withClientID(expressions string) string {
 		case w.Is(")") && len(within) > 1:
 			within = within[:len(within)-1]
 		case w.Name && w.Text == "tg_relid" && !previous.Is(".") && slices.Contains(passOn, within[len(within)-1]) && !isCastToObject(words[i+1:]):
-			edits = append(edits, edit{w.Start, w.End, "sluice.call_for_value(" + Arguments("SELECT $1"+ownTableMark, WantValue, []string{ownTable}, nil) + ", tg_relid)"})
+			edits = append(edits, edit{w.Start, w.End, "sluice.call_for_value(" + Arguments("SELECT $1"+ownTableMark, WantValue, []string{ownTable}, nil, false) + ", tg_relid)"})
 		}
 	}
 	return applied(expressions, edits)

@@ -15,7 +15,7 @@ import (
 // A name is open if it is a variable's, and also a column's under some search paths. Its parameter carries a mark until the call.
 const openMark = "/*sluice or column "
 
-var openNameMark = regexp.MustCompile(`^` + regexp.QuoteMeta(openMark) + `((?:[0-9a-f]{2})+) (true|false)\*/`)
+var openNameMark = regexp.MustCompile(`^ ?` + regexp.QuoteMeta(openMark) + `((?:[0-9a-f]{2})+) (true|false)\*/`)
 
 func openName(name string, columnWins bool) string {
 	return fmt.Sprintf("%s%x %t*/", openMark, name, columnWins)
@@ -52,7 +52,7 @@ func SettleNames(sql string, resolve Resolver) string {
 	var columns []edit
 	for _, e := range asNames {
 		switch name := names[int32(e.start)]; {
-		case meaning == nil || name == nil || meaning(name) != Column:
+		case meaning == nil || name == nil || meaning(name) != Column && (meaning(name) != MaybeColumn || !columnWins):
 		case columnWins:
 			columns = append(columns, e)
 		default:

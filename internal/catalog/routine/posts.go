@@ -34,12 +34,13 @@ func (l *Layout) posting(bound Bound, how *Calling, call string) string {
 	for _, v := range bound.variables {
 		types = append(types, "pg_catalog.pg_typeof("+v+")")
 	}
+	spelled, _ := bound.Spelled(how.Spell)
 	counted := "NULL"
 	if body := strings.ToLower(l.code.body); strings.Contains(body, "found") || strings.Contains(body, "row_count") {
 		counted = "PERFORM"
 	}
 	return fmt.Sprintf("IF sluice.post(%s, sluice.spell_row(ROW(%s)), ARRAY[%s]::pg_catalog.regtype[], ARRAY[%s]::pg_catalog.text[], %s) THEN %s; ELSE %s; END IF",
-		bound.literal(), strings.Join(bound.variables, ", "), strings.Join(types, ", "), bound.declarations(WantNothing), SettingsSQL(how.Settings), counted, call)
+		bound.literal(), strings.Join(spelled, ", "), strings.Join(types, ", "), bound.declarations(WantNothing), SettingsSQL(how.Settings), counted, call)
 }
 
 func (b Bound) literal() string { return strings.ReplaceAll(sqltext.Literal(b.sql), "\n", `\n`) }

@@ -355,6 +355,22 @@ BEGIN
   RETURN pg_catalog.json_build_object('Text', arguments::pg_catalog.text, 'Binary', pg_catalog.encode(sent, 'base64'), 'Declarations', declarations);
 END $$;
 
+-- The same if a value may not read back as it prints. The gateway tells how to spell those, by their types.
+CREATE FUNCTION sluice.pack_exactly(arguments record, declarations text[] DEFAULT NULL) RETURNS json LANGUAGE plpgsql
+  SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3 AS $$
+DECLARE
+  packed CONSTANT pg_catalog.json := sluice.pack(arguments, declarations);
+  spelling pg_catalog.text;
+BEGIN
+  PERFORM sluice.await_turn();
+  spelling := sluice.call('', 'spelling', false, packed, '{}');
+  IF spelling IS NULL THEN
+    RETURN packed;
+  END IF;
+  EXECUTE spelling INTO spelling USING arguments;
+  RETURN pg_catalog.jsonb_set(packed::pg_catalog.jsonb, '{Text}', pg_catalog.to_jsonb(spelling));
+END $$;
+
 -- These stand in for expressions, and for the statements of SQL functions. They run no text but the gateway's.
 CREATE FUNCTION sluice.call_for_truth(statement text, want text, steady boolean, arguments json, settings text[], OUT truth boolean) LANGUAGE plpgsql AS $$
 BEGIN
@@ -422,6 +438,7 @@ BEGIN
 END $$;
 
 -- Whole is the result's type if that is a row of one field. The answer's column may then be either, and a row is taken apart.
+-- One that is NULL is left out, which makes the function's result NULL.
 CREATE FUNCTION sluice.call_for_fields(statement text, want text, steady boolean, arguments json, settings text[], whole regtype) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   answer CONSTANT pg_catalog.text := sluice.call(statement, want, steady, arguments, settings);
@@ -430,7 +447,8 @@ BEGIN
   IF whole IS NOT NULL THEN
     EXECUTE pg_catalog.format('SELECT pg_catalog.oideq(pg_catalog.pg_typeof((SELECT c FROM (%s) AS answer (c) WHERE false)), $1)', answer) INTO is_whole USING whole;
   END IF;
-  RETURN CASE WHEN is_whole THEN pg_catalog.format('%s SELECT (c).* FROM (%s) AS answer (c)', pg_catalog.substring(answer, '^/[*] [0-9]+ [*]/'), answer) ELSE answer END;
+  RETURN CASE WHEN is_whole THEN pg_catalog.format('%s SELECT (c).* FROM (%s) AS answer (c) %s', pg_catalog.substring(answer, '^/[*] [0-9]+ [*]/'), answer,
+    CASE WHEN pg_catalog.texteq(want, 'first') THEN 'WHERE c IS DISTINCT FROM NULL' END) ELSE answer END;
 END $$;
 
 CREATE FUNCTION sluice.cast_answer(answer text, types regtype[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

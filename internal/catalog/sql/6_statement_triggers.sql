@@ -1,10 +1,14 @@
 -- A statement's trigger fires on each of its shards, and acts on one; see calls.Firings. These begin its function.
 
 -- A query for the trigger's transition tables, by their names. Only the function itself can read those.
-CREATE FUNCTION sluice.transition_query(target oid, trigger name) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Spellings has the schema, name and list of columns for each table with values that do not read back as they print.
+CREATE FUNCTION sluice.transition_query(target oid, trigger name, spellings text[]) RETURNS text LANGUAGE plpgsql STABLE
+  SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  columns CONSTANT text := (SELECT spellings[i][3] FROM generate_subscripts(spellings, 1) i WHERE to_regclass(format('%I.%I', spellings[i][1], spellings[i][2])) = target);
 BEGIN
   RETURN (SELECT format('SELECT pg_catalog.json_build_object(%s)',
-      string_agg(format('%L, sluice.spell_transition(ARRAY(SELECT ROW(t.*) FROM %1$I t))', name), ', '))
+      string_agg(format('%L, sluice.spell_transition(ARRAY(SELECT ROW(%2$s) FROM %1$I t))', name, coalesce(columns, 't.*')), ', '))
     FROM pg_trigger, unnest(ARRAY[tgoldtable, tgnewtable]) name WHERE (tgrelid, tgname) = (target, trigger) AND name IS NOT NULL AND NOT pg_sluice.is_reference(target));
 END $$;
 

@@ -11,7 +11,8 @@ import (
 )
 
 // PostponedSQL returns the answer for a query that has been taken apart, given that for its rows. Each row makes a call for each item when it is fetched.
-func (a *Answer) PostponedSQL(cat *catalog.Catalog, p *plan.Postponed, rows string) (string, error) {
+// Inexact is the rows' IsInexact.
+func (a *Answer) PostponedSQL(cat *catalog.Catalog, p *plan.Postponed, rows string, inexact bool) (string, error) {
 	items, width := make([]string, len(a.Columns)), len(a.Columns)
 	for i := range items {
 		items[i] = rowColumn(i)
@@ -27,14 +28,14 @@ func (a *Answer) PostponedSQL(cat *catalog.Catalog, p *plan.Postponed, rows stri
 			return "", err
 		}
 		if oid == voidOID {
-			items[item.Column] = "pg_catalog.left(sluice.call(" + routine.Arguments(item.SQL, routine.WantCount, inputs, cat.CarriedSettings()) + "), 0)" + cast
+			items[item.Column] = "pg_catalog.left(sluice.call(" + routine.Arguments(item.SQL, routine.WantCount, inputs, cat.CarriedSettings(), inexact) + "), 0)" + cast
 			continue
 		}
 		if domain, ok := a.domain(cat, item.Column); ok {
 			cast = "::" + domain.String()
 		}
 		items[item.Column] = fmt.Sprintf("sluice.call_for_value(%s, (SELECT NULL%s WHERE false))%s",
-			routine.Arguments(item.SQL, routine.WantValue, inputs, cat.CarriedSettings()), cast, a.modifiers(item.Column))
+			routine.Arguments(item.SQL, routine.WantValue, inputs, cat.CarriedSettings(), inexact), cast, a.modifiers(item.Column))
 	}
 	return a.fromInputs(items, rows, width), nil
 }

@@ -1,11 +1,15 @@
 package calls
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -65,4 +69,28 @@ func (a *Answer) spell(i int, value []byte) ([]byte, error) {
 		return nil, err
 	}
 	return a.codecs.Encode(oid, pgtype.TextFormatCode, target, nil)
+}
+
+// SpellingSQL is the answer for routine.WantSpelling, given the types of the values. It takes them as a record.
+func SpellingSQL(cat *catalog.Catalog, types []uint32) (string, error) {
+	if !slices.ContainsFunc(types, cat.PrintsInexactly) {
+		return "", nil
+	}
+	var values, columns []string
+	for i, oid := range types {
+		name := cat.TypeName(oid)
+		if t := cat.TypeByOID(oid); t != nil {
+			name = catalog.Name{Schema: t.Schema, Name: t.Name}
+		} else if name.Name == "" {
+			return "", sqlerr.Unsupported("Cast each constant, and use a record's fields.", "stored code cannot pass these values between shards exactly, since one has no type")
+		}
+		column := "c" + strconv.Itoa(i)
+		values, columns = append(values, cat.Exactly(column, oid)), append(columns, column+" "+name.String())
+	}
+	return fmt.Sprintf("SELECT ROW(%s)::pg_catalog.text FROM sluice.same_record($1) AS fields (%s)", strings.Join(values, ", "), strings.Join(columns, ", ")), nil
+}
+
+// IsInexact reports whether the code would get a value that does not read back as it prints.
+func (a *Answer) IsInexact(cat *catalog.Catalog) bool {
+	return a.limit() > 0 && slices.ContainsFunc(a.Columns, func(c plan.Column) bool { return cat.PrintsInexactly(c.Type) })
 }

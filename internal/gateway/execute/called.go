@@ -30,6 +30,9 @@ const MaxCallDepth = 32
 func (c *calling) serve(i int) (answer string, err error) {
 	call := c.stops[i].Call
 	script, want := sqltext.Split(call.SQL), routine.Want(call.Want)
+	if want == routine.WantSpelling {
+		return calls.SpellingSQL(c.run.env.Catalog, call.Types)
+	}
 	if script.Empty() {
 		return (&calls.Answer{Want: want}).SQL(c.run.env.Catalog, 0)
 	}
@@ -256,7 +259,7 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 		}
 	}
 	if sql, err = c.fill(env, s, q, rows); err == nil && late != nil {
-		sql, err = answer.PostponedSQL(env.Catalog, late, sql)
+		sql, err = answer.PostponedSQL(env.Catalog, late, sql, rows.IsInexact(env.Catalog))
 	} else if err == nil && locks != nil {
 		values, _, _ := pgwire.CutValues(nil, s.Bind[len(pgwire.AppendFormats(nil, nil)):])
 		sql, err = answer.LockingSQL(env.Catalog, locks, sql, s.ParamTypes, values, call.Settings)
@@ -276,7 +279,7 @@ func (x *Executor) expectAnswer(env *Env, call *shardwire.Call, s Statement, q *
 	answer := &calls.Answer{Want: routine.Want(call.Want), Command: q.Command, HasRows: shape.Row != nil, Columns: shape.Columns}
 	if q.Command == "CALL" {
 		err = answer.ExpectOutputs(env.Catalog, env.callersPath(), call.SQL)
-	} else if answer.NeedsDeclarations(env.Catalog) {
+	} else if q.Command != "EXPLAIN" && answer.NeedsDeclarations(env.Catalog) {
 		answer.Declarations, err = x.declarations(env, s, shape)
 	}
 	return answer, err
@@ -288,6 +291,15 @@ func (c *calling) fill(env *Env, s Statement, q *plan.Query, answer *calls.Answe
 	formats, err := answer.ChooseFormats(env.Catalog, !writesISO(env.Settings), digits == "0" || strings.HasPrefix(digits, "-"))
 	if err != nil {
 		return "", err
+	}
+	if answer.IsInexact(env.Catalog) && q.Command != "EXPLAIN" {
+		sql, err := plan.ExactRows(env.Catalog, s.Plan.SQL, answer.Columns)
+		if err != nil {
+			return "", err
+		}
+		if s.Plan, err = r.x.called.Plan(env.Context, env.Catalog, env.callersPath(), sql); err != nil {
+			return "", err
+		}
 	}
 	s.Bind = pgwire.AppendFormats(slices.Clip(s.Bind[:len(s.Bind)-len(pgwire.AppendFormats(nil, nil))]), formats)
 	run := r.x.Start(env, []Statement{s}, false)

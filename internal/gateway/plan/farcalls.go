@@ -167,7 +167,8 @@ func (a *analysis) farArguments(call *pg.Node, query func(*pg.Node) *pg.SelectSt
 		}
 	}
 	sql, err := tree.Print(tree.Node(query(far)))
-	return sqltext.Literal(sql+farMark) + ", sluice.pack($1), " + routine.SettingsSQL(a.catalog.CarriedSettings()), values, err
+	inexact := slices.ContainsFunc(a.userFunctions(call), func(f *catalog.Function) bool { return slices.ContainsFunc(f.Types, a.catalog.PrintsInexactly) })
+	return sqltext.Literal(sql+farMark) + ", " + routine.Packer(inexact) + "($1), " + routine.SettingsSQL(a.catalog.CarriedSettings()), values, err
 }
 
 func (a *analysis) callFar(n *pg.Node) error {

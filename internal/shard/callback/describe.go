@@ -23,6 +23,9 @@ func describing(s *shardwire.Statement, o order) ([]*step, error) {
 		prepare.order.SQL = "PREPARE " + sqltext.Quote(prepare.order.Prepares) + declared(s.ParamTypes) + " AS SELECT"
 	}
 	query, err := tree.Probe(s.SQL)
+	if verb == "EXPLAIN" {
+		query, err = explainProbe(s.SQL)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +42,23 @@ func describing(s *shardwire.Statement, o order) ([]*step, error) {
 		return []*step{prepare}, nil
 	}
 	return []*step{prepare, probe}, nil
+}
+
+// explainProbe stands in for an EXPLAIN, which no query can hold. Its one column's type goes by its format.
+func explainProbe(sql string) (string, error) {
+	parsed, err := sqltext.Parse(sql)
+	if err != nil {
+		return "", err
+	}
+	result := "text"
+	for _, n := range parsed[0].Stmt.GetExplainStmt().GetOptions() {
+		if option := n.GetDefElem(); option.Defname == "format" {
+			if result = option.Arg.GetString_().GetSval(); result != "json" && result != "xml" {
+				result = "text"
+			}
+		}
+	}
+	return "SELECT NULL::pg_catalog." + result + ` AS "QUERY PLAN" WHERE false`, nil
 }
 
 func declared(types []uint32) string {

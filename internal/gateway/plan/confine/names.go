@@ -3,6 +3,7 @@ package confine
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -36,6 +37,9 @@ func (Prover) Names(c *catalog.Catalog, f *catalog.Function, site *routine.Code)
 		}
 		return func(name *pg.Node) routine.Meaning {
 			meaning, ref := first(name), name.GetColumnRef()
+			if meaning == routine.MaybeColumn && c.HasTransitions(f) { // a call has their columns
+				return routine.ByPath
+			}
 			for _, other := range others {
 				if len(ref.GetFields()) == 1 && (other(ref.Location) == routine.Column) != (meaning == routine.Column) {
 					return routine.ByPath
@@ -71,13 +75,13 @@ func (p *proof) namesOn(path catalog.Path) routine.Resolver {
 			switch {
 			case isLabel:
 				return routine.Label
-			case bound.Returned[name.GetColumnRef()] && len(parts) == 2 && p.catalog.TriggersRowHas(p.function, parts[1]):
+			case bound.Returned[name.GetColumnRef()] && len(parts) == 2 && p.catalog.VariableHas(p.function, parts[0], parts[1]):
 				return routine.ColumnAndField
 			case bound.Returned[name.GetColumnRef()] && len(parts) == 2 && p.catalog.TriggersRowHas(p.function, "") && !p.ColumnsWin:
 				return routine.NoColumn // PL/pgSQL looks for the field, and fails
 			case bound.Returned[name.GetColumnRef()]:
 				return routine.Column
-			case len(parts) == 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return givesColumn(s, parts[0]) }) && bound.Columns[name.GetColumnRef()] != nil:
+			case len(parts) == 1 && slices.ContainsFunc(sources, func(s *scope.Source) bool { return p.givesColumn(bound, s, path, parts[0]) }) && bound.Columns[name.GetColumnRef()] != nil:
 				return routine.Column
 			case len(parts) == 1 && len(unsure) == 1 && classLacks(unsure[0], parts[0]) && isOfOrNone(bound.Columns[name.GetColumnRef()], unsure[0]):
 				return routine.NoColumn
@@ -99,12 +103,34 @@ func (p *proof) namesOn(path catalog.Path) routine.Resolver {
 var builtinColumns = map[string][]string{
 	"json_each": {"key", "value"}, "json_each_text": {"key", "value"}, "jsonb_each": {"key", "value"}, "jsonb_each_text": {"key", "value"},
 	"json_array_elements": {"value"}, "json_array_elements_text": {"value"}, "jsonb_array_elements": {"value"}, "jsonb_array_elements_text": {"value"},
+	"ts_stat": {"word", "ndoc", "nentry"}, "ts_parse": {"tokid", "token"}, "ts_token_type": {"tokid", "alias", "description"},
+	"ts_debug": {"alias", "description", "token", "dictionaries", "dictionary", "lexemes"}, "pg_partition_tree": {"relid", "parentrelid", "isleaf", "level"},
+	"aclexplode": {"grantor", "grantee", "privilege_type", "is_grantable"}, "pg_options_to_table": {"option_name", "option_value"},
 }
 
-// givesColumn reports whether a source is one of those functions, and has such a column.
-func givesColumn(s *scope.Source, name string) bool {
-	f := s.Node.GetRangeFunction()
-	return len(f.GetFunctions()) == 1 && f.Alias.GetColnames() == nil && slices.Contains(builtinColumns[tree.Builtin(f.Functions[0].GetList().Items[0])], name)
+// givesColumn reports whether a source is a function that surely has such a column.
+func (p *proof) givesColumn(bound *scope.Statement, s *scope.Source, path catalog.Path, name string) bool {
+	from := s.Node.GetRangeFunction()
+	if len(from.GetFunctions()) != 1 || from.Alias.GetColnames() != nil {
+		return false
+	}
+	n := from.Functions[0].GetList().Items[0]
+	args := n.GetFuncCall().GetArgs()
+	if tree.Builtin(n) == "unnest" && len(args) == 1 && isTextVector(bound, args[0]) {
+		return slices.Contains([]string{"lexeme", "positions", "weights"}, name)
+	}
+	schema, function := tree.Name(n.GetFuncCall().GetFuncname())
+	candidates := p.catalog.Candidates(path, schema, function, len(args))
+	return slices.Contains(builtinColumns[tree.Builtin(n)], name) ||
+		len(candidates) > 0 && !slices.ContainsFunc(candidates, func(f *catalog.Function) bool { return !slices.Contains(p.catalog.ResultColumns(f), name) })
+}
+
+func isTextVector(bound *scope.Statement, n *pg.Node) bool {
+	const tsvectorOID = 3614
+	_, cast := tree.Name(n.GetTypeCast().GetTypeName().GetNames())
+	column := bound.Columns[n.GetColumnRef()]
+	return cast == "tsvector" && n.GetTypeCast().TypeName.ArrayBounds == nil || column != nil && column.Type.OID == tsvectorOID ||
+		strings.HasSuffix(tree.Builtin(n), "to_tsvector") || slices.Contains([]string{"setweight", "strip", "ts_delete", "ts_filter"}, tree.Builtin(n))
 }
 
 // isGuessed reports whether a name was taken for a column only because its source may have any.
