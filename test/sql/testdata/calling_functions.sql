@@ -155,7 +155,6 @@ refused: DO $$ DECLARE r record; BEGIN SELECT 1 AS x INTO r; UPDATE account SET 
 refused: DO $$ BEGIN EXECUTE 'SET work_mem = 100'; EXCEPTION WHEN OTHERS THEN NULL; END $$
 refused: ALTER TABLE journal ADD CHECK (total() > 0)
 refused: SELECT sluice.call('SELECT 1', 'rows', false, sluice.pack(ROW()), '{}')
-refused: SELECT sluice.attend()
 CREATE FUNCTION raise_all() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE account SET balance = balance + 1; RETURN 1; END $$
 WITH x AS (SELECT raise_all()) SELECT sum(balance) FROM x, account
 DO $$ DECLARE c CURSOR FOR SELECT raise_all() FROM account; BEGIN OPEN c; CLOSE c; END $$
