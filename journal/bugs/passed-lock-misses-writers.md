@@ -10,8 +10,8 @@
 
 The first version had only one notice, which counted as all tables if any function of the schema could have caught it. A plain `run('LOCK spare')` then restarted for a stranger's write.
 
-**What is left.** An `EXECUTE` that starts with another statement's first word gets no guard, so that usual dynamic SQL stays as written. A `LOCK` that an argument adds to it after a semicolon is not seen. Nor is a row's lock that a `DO` block within the text takes and rolls back itself.
+At first an `EXECUTE` that starts with another statement's word got no guard, so a `LOCK` that an argument appended was not seen. Now only one that quotes all its values goes without, or one that starts as DDL. A `DO` block with a handler in the text could take a row's lock and roll it back, which sold a seat twice. It now sends a first notice without a second, and so counts as locking everything.
 
 **Cost.** A match of a regular expression for each such `EXECUTE`, and a reading of the lock table for each lock. On a busy machine 10,000 such inserts took 96 ms in place of 89, and 10,000 such locks 2.2 s. With a handler, dynamic SQL at `REPEATABLE READ` can restart for a writer of any table that some function names in `LOCK` or `TRUNCATE`.
 
-**Test.** `TestLocksInTextThatCodeIsGiven` in `test/lockrule`.
+**Test.** `TestLocksInTextThatCodeIsGiven` and `TestARowLockThatAPassedBlockGivesUp` in `test/lockrule`.

@@ -59,17 +59,6 @@ func (s session) keyOn(shard int) int {
 	return s.Int("SELECT min(k) FROM generate_series(1, 100) k WHERE sluice.shard_of(k) = %d", shard)
 }
 
-func TestALockThatAnArgumentAppends(t *testing.T) {
-	holder, taker := begin(t, `CREATE TABLE sales (n int); CREATE TABLE events (id int); INSERT INTO events VALUES (1);
-		CREATE FUNCTION undone(rest text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
-			EXECUTE 'SELECT 1' || rest; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$`),
-		cluster.Session(t, 0)
-	taker.Run("BEGIN; INSERT INTO sales SELECT 1 FROM sales") // which fixes the snapshot
-	holder.Run("BEGIN; UPDATE events SET id = 1; INSERT INTO sales VALUES (1); COMMIT")
-	count, _ := taker.Try("SELECT undone('; LOCK events')")
-	testcluster.KnownBug(t, "passed-lock-misses-writers", count == "0")
-}
-
 const loggedRows = `CREATE TABLE items (k int, n int); CREATE TABLE log (place serial, k int);
 	CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log (k) VALUES (NEW.k); RETURN NULL; END$$;`
 

@@ -180,6 +180,8 @@ func TestLocksInTextThatCodeIsGiven(t *testing.T) {
 			n := run(command); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
 		CREATE FUNCTION failed(command text) RETURNS int LANGUAGE plpgsql AS $$BEGIN
 			EXECUTE command; EXCEPTION WHEN division_by_zero THEN RETURN (SELECT count(*) FROM sales); END$$;
+		CREATE FUNCTION appended(rest text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			EXECUTE 'SELECT 1' || rest; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
 		CREATE FUNCTION shut() RETURNS void LANGUAGE plpgsql AS $$BEGIN LOCK events; END$$;
 		CREATE FUNCTION shut_and_undone() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
 			LOCK events; n := (SELECT count(*) FROM sales); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END$$;
@@ -195,7 +197,7 @@ func TestLocksInTextThatCodeIsGiven(t *testing.T) {
 	for _, call := range []string{
 		"undone('LOCK events')", "undone('SELECT 1; /* now */ lock events IN SHARE MODE')", "undone(reverse('stneve ETACNURT'))",
 		"undone('DO $$BEGIN LOCK events; END$$')", "undone_outside('LOCK events')", "undone('SELECT shut()')", "failed('LOCK events; SELECT 1 / 0')",
-		"ask('SELECT shut_and_undone()')", "ask('SELECT held_and_undone()')", "ask('SELECT undone_outside(''LOCK events'')')",
+		"ask('SELECT shut_and_undone()')", "ask('SELECT held_and_undone()')", "ask('SELECT undone_outside(''LOCK events'')')", "appended('; LOCK events')",
 	} {
 		holds := "UPDATE events SET id = 1"
 		if strings.Contains(call, "held") {
@@ -232,4 +234,18 @@ func TestLocksInTextThatCodeIsGiven(t *testing.T) {
 	}
 	taker.Run(`DO $$DECLARE q text := 'ALTER TABLE spare ADD at date DEFAULT CURRENT_DATE'; BEGIN EXECUTE q; EXCEPTION WHEN duplicate_column THEN END$$`)
 	taker.Run("SELECT at FROM spare")
+}
+
+// No function of the schema has a handler here, so only the text can tell.
+func TestARowLockThatAPassedBlockGivesUp(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	holder, taker := c.Session(t, 0), c.Session(t, 0)
+	holder.Run(`CREATE TABLE events (id int PRIMARY KEY); CREATE TABLE sales (event int REFERENCES events); INSERT INTO events VALUES (1);
+		CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'`)
+	taker.Run("BEGIN; INSERT INTO sales SELECT 1 FROM sales") // which fixes the branch's snapshot
+	holder.Run("INSERT INTO sales VALUES (1)")
+	_, err := taker.Try("SELECT run('DO $$ BEGIN PERFORM FROM events FOR UPDATE; RAISE ''undo''; EXCEPTION WHEN raise_exception THEN END $$')")
+	if got, later := taker.Try("SELECT count(*) FROM sales"); got != "1" && testcluster.SQLState(cmp.Or(err, later)) != restart {
+		t.Errorf("after the block's lock it counted %q (%v)", got, cmp.Or(err, later))
+	}
 }

@@ -57,7 +57,7 @@ func TestFunctionBehindALockAnswersAsPostgresCan(t *testing.T) {
 				t.Errorf("%s, first in its transaction, gives %q, %q", call, open, code)
 			}
 			const wrote = "INSERT INTO @t_orders VALUES (@0), (@1), (@2);"
-			if open, code := sluice.callBehindLock(table, wrote, call); open != "f" && open != prepared || code != "" {
+			if open, code := sluice.callBehindLock(table, wrote, call); open != "f" && (open != prepared || strings.HasPrefix(call, "SELECT")) || code != "" {
 				t.Errorf("%s, after a write, gives %q, %q; PostgreSQL gives %q", call, open, code, prepared)
 			}
 		}

@@ -55,3 +55,34 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock(bigint) RETURNS boole
 CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, $2, false);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock_shared(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, true);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_try_advisory_lock_shared(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.try_for_session($1, $2, true);
+
+-- Code must give up its session-level locks within its statement, since the backend is not its session's. So the node counts the unlocks too.
+CREATE FUNCTION sluice.backend_unlock(bigint) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_unlock_int8';
+CREATE FUNCTION sluice.backend_unlock(integer, integer) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_unlock_int4';
+CREATE FUNCTION sluice.backend_unlock_shared(bigint) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_unlock_shared_int8';
+CREATE FUNCTION sluice.backend_unlock_shared(integer, integer) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_advisory_unlock_shared_int4';
+CREATE FUNCTION sluice.backend_unlock_all() RETURNS void LANGUAGE internal PARALLEL RESTRICTED AS 'pg_advisory_unlock_all';
+
+-- A lock that the backend lacks may be the session's, which code cannot reach.
+CREATE FUNCTION sluice.tell_unlock(done boolean) RETURNS boolean LANGUAGE plpgsql STRICT PARALLEL RESTRICTED AS $$
+BEGIN
+  IF done THEN
+    RAISE INFO 'unlocked' USING ERRCODE = 'SL0CK';
+  ELSIF sluice.session_value('lock keeper') IS NOT NULL THEN
+    PERFORM sluice.refuse('stored code cannot release the advisory locks of its session', 'Release them from the client.');
+  END IF;
+  RETURN done;
+END $$;
+
+CREATE FUNCTION sluice.unlock_backend() RETURNS void LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
+BEGIN
+  PERFORM sluice.backend_unlock_all(), sluice.tell_unlock(false);
+  RAISE INFO 'unlocked all' USING ERRCODE = 'SL0CK';
+END $$;
+
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock($1));
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock($1, $2));
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_shared(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1));
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_shared(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED
+  RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1, $2));
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_all() RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.unlock_backend();

@@ -101,3 +101,25 @@ BEGIN
       AND (SELECT relpersistence = 't' FROM pg_class WHERE oid = relation) IS NOT TRUE), ' ') USING ERRCODE = 'SL0CK';
   RETURN sluice.tell_strong_locks();
 END $$;
+
+-- Comes before a dynamic statement that may not be an ordinary one, and reports whether sluice.tell_table_locks must follow it.
+-- A block with a handler could give up any lock unseen. So it gets a first notice without a second, and counts as locking everything.
+CREATE FUNCTION sluice.begin_command(command text) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  -- What is left without comments, strings and quoted names.
+  bare CONSTANT text COLLATE "C" := regexp_replace(command COLLATE "C", $r$--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/|\me'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"$r$, ' ', 'gi');
+  is_block CONSTANT boolean := bare ~* '(^|;)\s*do\M';
+  spelled CONSTANT text COLLATE "C" := CASE WHEN is_block THEN command ELSE bare END;
+  start CONSTANT text := CASE WHEN is_block THEN '(;|\m(begin|then|else|loop))\s*\m' ELSE '(^|;)\s*' END;
+BEGIN
+  IF spelled ~* (start || '(notify|listen|unlisten)\M(?!\s*[:=.[])') THEN
+    PERFORM sluice.refuse('stored code cannot run NOTIFY or LISTEN through EXECUTE', 'Call pg_notify, and send LISTEN from the client.');
+  ELSIF is_block AND spelled ~* '\mexception\s+when\M' THEN
+    RAISE INFO 'locking' USING ERRCODE = 'SL0CK';
+  END IF;
+  IF command COLLATE "C" ~* '(^|[;\n]|[*]/|\mdo\M.*)\s*\m(lock|truncate)\M' THEN
+    RAISE INFO 'locking' USING ERRCODE = 'SL0CK';
+    RETURN true;
+  END IF;
+  RETURN false;
+END $$;

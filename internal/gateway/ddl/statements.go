@@ -87,10 +87,13 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	if bound := c.before.GuardBlock(source); bound != source {
 		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
 	}
-	if (u.Dynamic || u.Holds) && u.Catches && u.Reach <= catalog.ShardZero {
+	if (u.Dynamic || u.Holds && u.Catches) && u.Reach <= catalog.ShardZero {
 		if telling := routine.TellLocks(source); telling != source {
 			source, c.SQL = telling, "DO "+sqltext.Literal(telling)
 		}
+	}
+	if why := routine.Read(source).Unshared; why != "" && u.DDL {
+		return sqlerr.Unsupported("Send that statement from the client.", "this DO block %s", why)
 	}
 	body := source
 	if u.SetsConstraints {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
 // maxRereads bounds how often a read is run again for a locker. A queue of lockers would never let it end.
@@ -112,15 +113,27 @@ func (c *Core) passed(b *Branch) *Failure {
 }
 
 // outdated reports whether the Job has only read, under a snapshot from before a lock on its tables, and can still be
-// given a later one. On one PostgreSQL it would have taken its snapshot after the wait. A native branch's own is such.
+// given a later one. On one PostgreSQL it would have taken its snapshot after the wait. A native branch's own is such,
+// unless only a function names the table.
 func (c *Core) outdated(b *Branch, ended bool) bool {
 	r := b.Request
 	if b.sentRows || !c.Ledger.MissedLocker(&b.sight, b.Result.Settled) || r.Changes() {
 		return false
 	}
 	if r.View.Mode == shardwire.Latest {
-		return b.sight.Way != commit.Native && b.undone < maxRereads
+		return (b.sight.Way != commit.Native || ended && b.mayAskAgain()) && b.undone < maxRereads
 	}
 	// Stopping a statement would fail its branch.
 	return r.Flags.Has(shardwire.Renewable) && (r.Then == shardwire.Release || r.Then == shardwire.Keep && ended && b.Result.Failure == nil)
+}
+
+// mayAskAgain reports whether b's Request is a lone query with code that has ended well, and has left nothing to undo.
+func (b *Branch) mayAskAgain() bool {
+	r := b.Request
+	if len(r.Statements) != 1 || r.Changes() || b.Result.Failure != nil || r.View.Mode != shardwire.Latest {
+		return false
+	}
+	s := &r.Statements[0]
+	first := sqltext.Scan(s.SQL, 0)
+	return !s.Access.NoCode() && s.Nesting == nil && (first.Is(s.SQL, "select") || first.Is(s.SQL, "with"))
 }

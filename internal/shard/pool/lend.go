@@ -221,7 +221,7 @@ func (b *Backend) Finish() {
 		b.lasting, b.loan.traced = plain, false
 	}
 	if b.loan.locked {
-		b.QueueOwn("SELECT pg_catalog.pg_advisory_unlock_all()")
+		b.QueueOwn("SELECT sluice.backend_unlock_all()")
 		b.loan.locked = false
 	}
 	if _, err := b.Run(); err != nil {

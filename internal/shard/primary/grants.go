@@ -12,6 +12,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/commit"
+	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -36,14 +37,36 @@ func (x *relay) noteGrant(notice pgwire.Message) bool {
 	if noteStrongLocks(&x.Result.Findings, decoded) || noteTableGrants(&x.Result.Findings, message) {
 		return true
 	}
+	switch message {
+	case "unlocked":
+		x.sessionLocks--
+		return true
+	case "unlocked all":
+		x.sessionLocks = 0
+		return true
+	}
 	lock, forSession, ok := parseGrant(message)
 	if ok {
 		x.Result.Granted.Add(lock)
 	}
 	if ok && forSession {
 		x.Result.ForSession.Add(lock)
+		x.sessionLocks++
 	}
 	return ok
+}
+
+// keptLock fails a statement that has just ended with a session-level lock, which its backend would silently give up.
+// The planner refuses those that it can see. One that may call has its dynamic SQL planned too.
+func (x *relay) keptLock() *core.Failure {
+	kept := x.sessionLocks > 0
+	x.sessionLocks = 0
+	commits := x.Job.End == core.Prepare || x.Job.End == core.Commit
+	if !kept || x.Request.Flags.Has(shardwire.SessionLocks) || x.line.Waiting() || commits && x.Request.Changes() {
+		return nil
+	}
+	return &core.Failure{Kind: shardwire.Failed, Err: sqlerr.Unsupported("Call it in the select list of the client's own query, or use pg_advisory_xact_lock.",
+		"this statement cannot keep a session-level advisory lock")}
 }
 
 // noteStrongLocks reports whether a notice is one of sluice.tell_strong_locks, such as "16385:8 16390:5".

@@ -24,6 +24,8 @@ type relay struct {
 	// dropping says that no more rows are wanted, and stopped that the End has surely not run.
 	dropping, stopped bool
 	pumped            chan struct{} // closed when the COPY input has ended
+	// sessionLocks counts the session-level advisory locks that the running statement has taken, and not released.
+	sessionLocks int
 }
 
 // run sends the pipeline and reads up to ReadyForQuery. The last rows stay with the branch for its Done.
@@ -116,6 +118,11 @@ func (x *relay) users(position int, m pgwire.Message) {
 	s := &x.Job.Statements[position]
 	switch m.Type() {
 	case 'C', 'I':
+		if f := x.keptLock(); f != nil {
+			x.failWith(f)
+			x.at = len(x.steps)
+			return
+		}
 		if bytes.HasSuffix(m, []byte(" 0\x00")) {
 			x.Result.Empty = append(x.Result.Empty, position)
 		}

@@ -30,7 +30,7 @@ func (p *pipeline) restart() *core.Failure {
 	backend.QueueOwn(beginImported)
 	err := backend.QueueImport(job.View.AppendFile(nil, p.holder.source))
 	backend.QueueOwn(lockForTransaction)
-	backend.QueueOwn("SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.pg_current_xact_id()")
+	backend.QueueOwn("SELECT sluice.backend_unlock_all(), pg_catalog.pg_current_xact_id()")
 	if err == nil {
 		_, err = backend.Run()
 	}
