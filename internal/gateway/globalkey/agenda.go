@@ -3,8 +3,6 @@ package globalkey
 import (
 	"cmp"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -117,7 +115,9 @@ func (a *agenda) admit(entries, notes []note, busy bool) (kept []note, err error
 func (a *agenda) add(notes []note, o *origin) {
 	for _, wave := range inWaves(notes) {
 		a.waves++
-		for _, run := range byKey(wave) {
+		runs := byKey(wave)
+		pairRows(runs)
+		for _, run := range runs {
 			t := &task{crossing: run[0].crossing, event: run[0].event, wave: a.waves, notes: run, timed: o.timed}
 			t.path, _ = a.pathOfCause(o, run[0].step, t.crossing.Deferrable && t.event >= lost, t.cause())
 			slices.SortStableFunc(t.notes, t.byRow)
@@ -128,7 +128,7 @@ func (a *agenda) add(notes []note, o *origin) {
 
 // inWaves begins a new wave wherever a shard changes a parent that it has changed before. Its children must follow each change in turn.
 func inWaves(notes []note) (waves [][]note) {
-	slices.SortStableFunc(notes, func(a, b note) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.turn, b.turn)) })
+	slices.SortStableFunc(notes, byTurn)
 	wave, given := 0, map[string]bool{}
 	for i, n := range notes {
 		width := len(n.crossing.Columns)
@@ -167,35 +167,11 @@ func (t *task) cause() catalog.Change {
 	return cause
 }
 
-// byRow goes by the keys' values if the rows are on several shards. That is how they lie on one server if they were numbered as they came.
-func (t *task) byRow(a, b note) int {
-	width := len(t.crossing.Columns)
-	order := byValue(a.subject[:width], b.subject[:width])
-	if t.timed && order != 0 {
-		return cmp.Compare(a.turn, b.turn)
-	}
-	return order
-}
-
-func byValue(a, b subject) int {
-	return slices.CompareFunc(a, b, func(x, y *string) int {
-		if strings.Trim(*x+*y, "0123456789") == "" {
-			return cmp.Or(cmp.Compare(len(*x), len(*y)), cmp.Compare(*x, *y))
-		}
-		if strings.Trim(*x+*y, "-.0123456789") == "" {
-			m, _ := strconv.ParseFloat(*x, 64) // a date gives 0
-			n, _ := strconv.ParseFloat(*y, 64)
-			return cmp.Or(cmp.Compare(m, n), cmp.Compare(*x, *y))
-		}
-		return cmp.Compare(*x, *y)
-	})
-}
-
 // compare orders note i of one task and the first of another as PostgreSQL's queue would.
 func (a *agenda) compare(t *task, i int, u *task) int {
 	x, y := t.crossing, u.crossing
 	order := cmp.Or(catalog.ComparePaths(t.path, u.path), cmp.Compare(t.event/refers, u.event/refers))
-	if order == 0 && t.event != refers && x.To.Table == y.To.Table && slices.Equal(x.ParentColumns, y.ParentColumns) {
+	if order == 0 && t.event != refers && x.To.Table == y.To.Table && slices.Equal(t.notes[i].row().crossing.ParentColumns, u.notes[0].row().crossing.ParentColumns) {
 		order = t.byRow(t.notes[i], u.notes[0])
 	}
 	return cmp.Or(order, byAge(x, y))

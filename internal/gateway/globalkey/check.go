@@ -106,6 +106,8 @@ type note struct {
 	step int
 	// child is set for a check that must count a deleted one.
 	child *removal
+	// twin, if set, is another key's note of the same parent, by whose values the row is ordered.
+	twin *note
 }
 
 func (n note) size() int {

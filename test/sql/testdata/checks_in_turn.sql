@@ -10,6 +10,18 @@ DELETE FROM orders WHERE id = 1000
 DELETE FROM users
 SELECT count(*) FROM orders
 
+-- So it does if the keys name different columns of the parent.
+CREATE TABLE people (id int PRIMARY KEY, email text UNIQUE, phone text UNIQUE)
+CREATE TABLE trades (id int, buyer int REFERENCES people ON DELETE CASCADE, seller text REFERENCES people (email) ON DELETE RESTRICT, agent text REFERENCES people (phone))
+sluice: SELECT create_distributed_table('people', 'id'), create_distributed_table('trades', 'id')
+INSERT INTO people SELECT g, 100 - g, 200 - g FROM generate_series(1, 12) g
+INSERT INTO trades SELECT g, g, 100 - g - g % 2, 200 - g - g % 2 FROM generate_series(1, 12) g
+undone: DELETE FROM people
+INSERT INTO trades VALUES (20, 8, 93, NULL)
+error: DELETE FROM people
+UPDATE trades SET seller = NULL, agent = 193 WHERE id = 20
+error: DELETE FROM people
+
 CREATE TABLE members (tenant int, id int, PRIMARY KEY (tenant, id))
 CREATE TABLE deals (id int, tenant int, buyer int, seller int,
  FOREIGN KEY (tenant, buyer) REFERENCES members ON UPDATE CASCADE, FOREIGN KEY (tenant, seller) REFERENCES members ON UPDATE RESTRICT)
