@@ -8,7 +8,7 @@ Found by a model testing writes across shards.
 
 **Fix.** Each step notes what its volatile functions use, and one check follows whichever strategy has planned the write (`plan/ownrows.go`). That also covers `WITH`, and a function that writes what a `BEFORE` trigger reads. A write of one row passes. On one backend the function stays in the write's own step, so that gives PostgreSQL's answer.
 
-An insert whose functions write or draw is no longer split. A default with calls is computed in order too, and one that reads its own table has the rows inserted run by run. A default that draws through a function counts as drawing from every sequence.
+An insert whose functions write or draw is no longer split. A default with calls is computed in order too, and one that reads its own table has the rows inserted run by run. In `RETURNING` and `ON CONFLICT` such a function has to run on its row's shard, so there it is refused. A default that draws through a function counts as drawing from every sequence.
 
 **Cost.** Such an insert takes one more round trip, and with a default that reads its table one for each change of shard.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 	"github.com/sluicedb/sluice/internal/sqlerr"
+	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
 // PostgreSQL computes a row, writes it, and goes on to the next. So a volatile function sees the rows that its statement
@@ -126,5 +127,17 @@ func (b *builder) feedsOwnWrite(bound *scope.Statement, q *scope.Query) bool {
 func (a *analysis) needsRowOrder(q *scope.Query) bool {
 	rows := q.Write.GetInsertStmt().GetSelectStmt()
 	t := a.traits(rows)
-	return t.userCode && (t.shows() || t.effects.Draws || a.seesOwnRows(q.Target.Relation, rows))
+	return t.userCode && (t.shows() || t.effects.Draws || a.seesOwnRows(q.Target.Relation, rows)) || a.callsAfterDealing(q)
+}
+
+var errCallsOutOfOrder = sqlerr.Unsupported("Insert one row at a time, or call the function in a trigger.",
+	"across shards, a volatile function in RETURNING or ON CONFLICT would not run in the order of the rows")
+
+// callsAfterDealing reports whether shards would run such a function for their own rows of an INSERT, and its calls could tell their order.
+func (a *analysis) callsAfterDealing(q *scope.Query) bool {
+	insert, r := q.Write.GetInsertStmt(), q.Target.Relation
+	conflict := insert.GetOnConflictClause()
+	late := pg.MakeListNode(slices.Concat(insert.ReturningList, conflict.GetTargetList(), tree.Conjuncts(conflict.GetWhereClause())))
+	t := a.traits(late)
+	return r.Kind == catalog.Distributed && t.effects.Calls && (t.writes || a.seesOwnRows(r, late))
 }

@@ -108,8 +108,9 @@ func (b *builder) insertInPlace(bound *scope.Statement) (fragment, error) {
 	width, _ := insertWidth(q)
 	from, key := q.Operands[0], slices.Index(insertColumns(q, width), q.Target.Relation.KeyColumn())
 	partitions := from.ResultPartitions()
-	// Such a function needs the order only among the rows of its own shard.
-	if insert, order := q.Write.GetInsertStmt(), from.Select.GetSortClause(); order != nil && insert.ReturningList == nil && b.seesOwnRows(q.Target.Relation, insert.SelectStmt) {
+	// Such a function needs the order only among the rows of its own shard, unless it calls.
+	if insert, order := q.Write.GetInsertStmt(), from.Select.GetSortClause(); order != nil && insert.ReturningList == nil &&
+		b.seesOwnRows(q.Target.Relation, insert.SelectStmt) && !b.traits(insert.SelectStmt).effects.Calls {
 		from.Select.SortClause = nil
 		partitions, from.Select.SortClause = from.ResultPartitions(), order
 	}
@@ -164,6 +165,9 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	columns := insertColumns(q, width)
 	if columns == nil || width == 0 || fillsParts(insert) {
 		return fragment{}, errFillsParts
+	}
+	if hasOrder(q) && b.callsAfterDealing(q) && !b.writesOneRow(bound) {
+		return fragment{}, errCallsOutOfOrder
 	}
 	var err error
 	ofValues := valuesOf(insert) != nil

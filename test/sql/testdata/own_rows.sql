@@ -43,6 +43,9 @@ CREATE FUNCTION take_seat() RETURNS int LANGUAGE plpgsql AS $$ DECLARE seat int 
 CREATE FUNCTION next_place() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM tickets); END $$
 INSERT INTO tickets VALUES (1, take_seat()), (2, take_seat()), (3, take_seat()), (4, take_seat()), (5, take_seat()), (6, take_seat())
 INSERT INTO tickets SELECT unnest($1::int[]), take_seat() with {7,8,9,10,11,12}
+refused: INSERT INTO tickets VALUES (31), (32), (33), (34) RETURNING take_seat()
+refused: INSERT INTO tickets VALUES (1), (2), (3), (4) ON CONFLICT (buyer) DO UPDATE SET seat = take_seat()
+refused: INSERT INTO tickets SELECT id, NULL, next_place() FROM orders ORDER BY id
 ALTER TABLE tickets ALTER seat SET DEFAULT take_seat()
 INSERT INTO tickets VALUES (13), (14), (15), (16), (17), (18)
 ALTER TABLE tickets ALTER place SET DEFAULT next_place()
