@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -50,16 +49,13 @@ default_pool_size = 1
 	return u.String()
 }
 
-// Other clusters of the tests have --greeting-id.
 func TestAGreetingHasNoIDByDefault(t *testing.T) {
-	c := testcluster.New(t, testcluster.Options{Shards: 1, Gateways: 1})
-	c.Env = slices.DeleteFunc(c.Env, func(v string) bool { return strings.HasPrefix(v, "SLUICE_GREETING_ID=") })
-	c.Heal(t)
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
 	direct := c.Session(t, 0)
 	direct.Run("create table accounts (id bigint, balance bigint)")
 
 	t.Run("the first answer brings it", func(t *testing.T) {
-		s := c.Session(t, 0)
+		s := testcluster.LogIn(t, c.DSNs()[0])
 		if s.ID() != "" {
 			t.Fatalf("the greeting has the id %s", s.ID())
 		}
@@ -68,7 +64,7 @@ func TestAGreetingHasNoIDByDefault(t *testing.T) {
 	})
 	t.Run("a client asks", func(t *testing.T) {
 		for _, ask := range []string{"sluice.greeting_id=on", "options=-c%20sluice.greeting_id%3Dtrue"} {
-			s := testcluster.Dial(t, c.DSNs()[0]+"?"+ask)
+			s := testcluster.LogIn(t, c.DSNs()[0]+"?"+ask)
 			s.Want(s.ID(), "select sluice.transaction_id()")
 		}
 		wantRefusal(t, "22023", c.DSNs()[0]+"?sluice.greeting_id=perhaps")
@@ -85,7 +81,7 @@ func TestAGreetingHasNoIDByDefault(t *testing.T) {
 		dsn := startPgBouncer(t, c)
 		// PgBouncer keeps the answers to its reset, and to the SET for a client's name.
 		for i, end := range []string{"commit", "rollback", "commit", "rollback"} {
-			s := testcluster.Dial(t, dsn+fmt.Sprint("&application_name=till", i/2))
+			s := testcluster.LogIn(t, dsn+fmt.Sprint("&application_name=till", i/2))
 			if s.ID() != "" {
 				t.Fatalf("client %d is greeted with the id %s", i, s.ID())
 			}
@@ -112,8 +108,6 @@ func TestAGreetingHasNoIDByDefault(t *testing.T) {
 	t.Run("a reset that is sent along keeps the ids", func(t *testing.T) {
 		for _, reset := range [][]string{{"Q discard all"}, {"X discard all", "S"}} {
 			w := dial(t, c.DSNs()[0])
-			w.send("Q")
-			w.until("Z")
 			noted := w.id
 			w.send(append(reset, "Q insert into accounts values (9, 0)")...)
 			w.until("C INSERT")
@@ -131,7 +125,12 @@ func TestAGreetingHasNoIDByDefault(t *testing.T) {
 }
 
 func TestAClientDeclinesTheGreetingsID(t *testing.T) {
-	if id := testcluster.Dial(t, cluster.DSNs()[0]+"?sluice.greeting_id=off").ID(); id != "" {
+	dsn := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, GatewayFlags: []string{"--greeting-id=true"}}).DSNs()[0]
+	s := testcluster.LogIn(t, dsn)
+	noted := s.ID()
+	s.Run("discard all")
+	s.Want(noted, "select sluice.transaction_id()")
+	if id := testcluster.LogIn(t, dsn+"?sluice.greeting_id=off").ID(); id != "" {
 		t.Errorf("the greeting has the id %s", id)
 	}
 }

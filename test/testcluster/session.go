@@ -22,8 +22,18 @@ type Session struct {
 	T testing.TB
 }
 
-// Dial opens a session, which is closed when the test ends.
+// Dial opens a session, which is closed when the test ends. As the manual advises, it sends a query to learn its first id.
 func Dial(t testing.TB, dsn string) Session {
+	t.Helper()
+	s := LogIn(t, dsn)
+	if s.ID() == "" {
+		Check(t, s.PgConn().Exec(t.Context(), "").Close())
+	}
+	return s
+}
+
+// LogIn is Dial without that query.
+func LogIn(t testing.TB, dsn string) Session {
 	t.Helper()
 	conn, err := pgx.Connect(t.Context(), dsn)
 	Check(t, err)
