@@ -8,6 +8,8 @@ Found by a model checking recorded histories.
 
 **Fix.** An `Execute` that fails and has lost its portal leaves its meaning under that name, whichever statement it was.
 
+A replay that could not repeat its replies had a like fault. It jumped to the message at which its client was waiting, and did not count a `COMMIT` on the way, so the transactions behind that used too few ids. It now counts what it passes. The test for that found a third fault: replies that differed only at a `Sync` ended the session with XX000, and now give 40001 like any others.
+
 **Cost.** None.
 
-**Test.** `TestARestartedSavepointUsesNoID` in `test/session`.
+**Tests.** `TestARestartedSavepointUsesNoID` and `TestAnAbandonedReplayCountsTheRestOfItsBatch` in `test/session`.

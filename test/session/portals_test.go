@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -33,8 +34,6 @@ func TestARestartedSavepointUsesNoID(t *testing.T) {
 	other.Run("insert into stalls values (1, 0)")
 	const sell = "update stalls set sold = sold + 1 where k = 1"
 	w := dial(t, cluster.DSNs()[0])
-	w.send("Q")
-	w.until("Z")
 	first := w.id
 	w.send("Q begin; select sold from stalls where k = 1")
 	w.until("Z")
@@ -47,6 +46,32 @@ func TestARestartedSavepointUsesNoID(t *testing.T) {
 	}
 	w.send("Q rollback")
 	if w.until("Z"); w.id != testcluster.Later(first, 1) {
+		t.Errorf("%s follows %s", w.id, first)
+	}
+}
+
+// The client has a description that the replay cannot repeat, so that ends long before the COMMIT which failed.
+func TestAnAbandonedReplayCountsTheRestOfItsBatch(t *testing.T) {
+	distribute(t, "booths", "k int primary key, sold int")
+	distribute(t, "signs", "k int")
+	other := connect(t, 0)
+	other.Run("insert into booths values (1, 0)")
+	const sell = "update booths set sold = sold + 1 where k = 1"
+	w := dial(t, cluster.DSNs()[0])
+	first := w.id
+	w.send("P - table signs", "DS -", "S") // or the description would lock the table
+	w.until("Z")
+	w.send("X begin", "X notify booths", "P signs table signs", "DS signs", "S")
+	w.until("Z")
+	other.RunEach("alter table signs add n int", "begin; "+sell)
+	w.send("X select sold from booths where k = 1", "X set local application_name = sale", "X "+sell, "X commit", "X insert into signs values (1)", "S")
+	other.AwaitBlocked(first)
+	other.Run("commit")
+	if got := w.until("Z"); !strings.Contains(got[len(got)-2], "answered differently") {
+		t.Fatalf("got %q", got)
+	}
+	w.send("Q rollback")
+	if w.until("Z"); w.id != testcluster.Later(first, 2) {
 		t.Errorf("%s follows %s", w.id, first)
 	}
 }

@@ -27,7 +27,7 @@ func TestASignalEndsSilentRetries(t *testing.T) {
 		s, signal := connect(t, 0), fmt.Sprintf(c.signal, connect(t, c.gateway).PgConn().PID())
 		holder.Run("begin; update contested set n = n + 1 where k = 1")
 		id := s.Run("select sluice.transaction_id()")
-		done := s.Start("begin; select n from contested where k = 1; %s; update contested set n = n + 1 where k = 1; commit", signal)
+		done := s.Start("begin; select n from contested where k = 1; %s; set local application_name = x; update contested set n = n + 1 where k = 1; commit", signal)
 		holder.AwaitBlocked(testcluster.Later(id, 1))
 		holder.Run("commit")
 		if _, err := done(); testcluster.SQLState(err) != c.code {

@@ -132,6 +132,15 @@ func (s *session) restore() error {
 // error that it returns answers the message at which the client was left waiting.
 func (s *session) abandonReplay() *sqlerr.Error {
 	_ = s.txn.Rollback() // no savepoint may bring half a replay back, and its commit was not reached
+	// What the replay has not reached is dropped, and counts for the ids as after any error.
+	for s.passScript(); s.replay.next < s.replay.furthest.next; {
+		m, err := s.reread()
+		if err != nil {
+			s.interrupt(err)
+			break
+		}
+		s.noteSkipped(m)
+	}
 	s.replay.next, s.handling = s.replay.furthest.next, s.replay.furthest.handling
 	s.work.held, s.work.emitted = s.work.held[:0], 0
 	return sqlerr.Restart("it could not be retried silently, because its statements were answered differently")

@@ -271,11 +271,7 @@ func (s *session) recover(cause error) error {
 		return fatal{sqlerr.From(err)}
 	}
 	s.executed = max(s.executed, s.stopwatch.statement) // a replay may have stopped short
-	if s.script.running != "" {
-		s.pass(s.textPart(s.script.running))
-	}
-	s.passAll(s.script.rest)
-	s.script = script{}
+	s.passScript()
 	switch s.handling {
 	case 'Q', 'S', 'F':
 		return s.ready()
@@ -352,7 +348,9 @@ func (s *session) flush() error {
 	if err == nil {
 		err = s.out.Flush()
 	}
-	if err != nil {
+	if errors.Is(err, boundary.ErrDiverged) {
+		return err
+	} else if err != nil {
 		return fatal{sqlerr.From(err)}
 	}
 	s.checkpoint()

@@ -74,6 +74,15 @@ func (s *session) pass(p part) {
 	later.block = later.block || p.begins
 }
 
+// passScript drops the rest of a Query message, with the statement that has failed.
+func (s *session) passScript() {
+	if s.script.running != "" {
+		s.pass(s.textPart(s.script.running))
+	}
+	s.passAll(s.script.rest)
+	s.script = script{}
+}
+
 func (s *session) passAll(statements sqltext.Script) {
 	for st := range statements.All {
 		s.pass(s.textPart(st.Text))
