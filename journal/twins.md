@@ -17,6 +17,8 @@ Each shard gets a hidden twin with the table's physical layout. The twin is fill
 
 The same steps run inside a client's transaction, under its lock. So there is one mechanism for `alter_distributed_table` in both forms. `create_distributed_table` keeps its own move, which streams `COPY` from one shard and leaves that shard's rows in place. A shard cannot copy out and in at once, so twins are filled in rounds of 2 MiB.
 
+[Indexes and paths](index-copies.md) tells how the twin gets its indexes, and how it is compared with the table.
+
 ## Outlasting a failover
 
 At first the copy was one transaction with one cursor on each shard. Any failover began it again, it held back vacuum throughout, and DDL on the table waited for all of it, with clients behind that.

@@ -56,6 +56,14 @@ func TestEveryKindOfColumnAndKeyMoves(t *testing.T) {
 	}
 }
 
+func TestATableWithoutColumnsMoves(t *testing.T) {
+	s := newScene(t, small)
+	s.RunEach("CREATE TABLE t (); INSERT INTO t SELECT FROM generate_series(1, 3)", "SELECT create_reference_table('t')")
+	s.onShards(func(_ int, shard testcluster.Session) { shard.Want("3", "SELECT count(*) FROM public.t") })
+	s.Run("SELECT undistribute_table('t')")
+	s.Want("3", "SELECT count(*) FROM t")
+}
+
 func TestPartitionsAndForeignKeysFollow(t *testing.T) {
 	s := newScene(t, small)
 	s.RunEach(`CREATE TABLE users (id int PRIMARY KEY, team int); CREATE TABLE trail (who int, what text);

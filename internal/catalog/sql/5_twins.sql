@@ -253,7 +253,7 @@ DECLARE
   holder oid;
 BEGIN
   EXECUTE format('LOCK ONLY %s, ONLY %s', target, twin);
-  FOR pair IN SELECT target::oid AS a, twin::oid AS b, pg_sluice.row_layout(target) = pg_sluice.row_layout(twin) AS alike
+  FOR pair IN SELECT target::oid AS a, twin::oid AS b, pg_sluice.row_layout(target) IS NOT DISTINCT FROM pg_sluice.row_layout(twin) AS alike
     UNION ALL SELECT x.index, y.index, (SELECT indisvalid FROM pg_index WHERE indexrelid = y.index)
     FROM pg_sluice.index_layouts(target) x LEFT JOIN pg_sluice.index_layouts(twin) y USING (layout, number)
   LOOP

@@ -114,6 +114,14 @@ func (c *change) listColumns(columns []catalog.Column) (list, values string) {
 	return strings.Join(names, ", "), strings.Join(exact, ", ")
 }
 
+// withColumns names a table to write. It may have no column.
+func withColumns(table, list string) string {
+	if list == "" {
+		return table
+	}
+	return table + " (" + list + ")"
+}
+
 func (c *change) copyDirectly(r *catalog.Relation, columns []catalog.Column) error {
 	if r.Kind == catalog.Distributed {
 		return c.distribute(r, columns)
@@ -140,8 +148,8 @@ func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column) erro
 	if err := c.copyOut("SELECT shard, line FROM sluice.stage", "sluice.stage", "line", byNumber); err != nil {
 		return err
 	}
-	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[1]s (%[2]s) OVERRIDING SYSTEM VALUE
-		SELECT %[2]s FROM (SELECT (parsed).* FROM (SELECT line::%[1]s AS parsed FROM sluice.stage OFFSET 0) lines) moved`, table, list))); err != nil {
+	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[3]s OVERRIDING SYSTEM VALUE
+		SELECT %[2]s FROM (SELECT (parsed).* FROM (SELECT line::%[1]s AS parsed FROM sluice.stage OFFSET 0) lines) moved`, table, list, withColumns(table, list)))); err != nil {
 		return err
 	}
 	if r.Kind == catalog.Distributed {
@@ -167,7 +175,7 @@ func byNumber(line []byte) (shard int, row []byte, err error) {
 // copyOut streams a query's rows from shard 0 into the listed columns of a table on the other shards.
 func (c *change) copyOut(query, table, list string, sort sorter) error {
 	parts := []txn.Statement{c.part(sql("COPY ("+query+") TO STDOUT (ENCODING 'UTF8')"), 0, false)}
-	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s (%s) FROM STDIN (ENCODING 'UTF8')", table, list), Options: shardwire.CopiesIn}
+	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s FROM STDIN (ENCODING 'UTF8')", withColumns(table, list)), Options: shardwire.CopiesIn}
 	for _, shard := range c.others() {
 		parts = append(parts, c.part(in, shard, true))
 	}
