@@ -96,7 +96,7 @@ func (c *change) runOn(shards []int) error {
 		return err
 	}
 	r := replies[0][0]
-	c.messages, c.tag = append(c.messages, c.withoutSkipped(r.messages)...), r.tag
+	c.messages, c.tag = append(c.messages, r.messages...), r.tag
 	return c.do(shards[1:], c.own())
 }
 

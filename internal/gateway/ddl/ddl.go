@@ -103,9 +103,6 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	if err := admit(s.Tree); err != nil {
 		return Result{}, err
 	}
-	if s.Notify == nil {
-		s.Notify = func([]byte) error { return nil }
-	}
 	c := &change{Statement: s, runner: r, shelf: &shelf{r.txns.Budget().NewQueue()}, before: s.Catalog, after: s.Catalog, shards: s.Catalog.Shards}
 	defer c.shelf.chunks.Truncate(0)
 	err := c.passStrays()
@@ -119,10 +116,10 @@ func (r *Runner) Run(s Statement) (Result, error) {
 		err = c.announceDDL()
 	}
 	if err != nil {
-		_, untold := c.shelf.tell(c.lastWords, s.Notify)
+		_, untold := c.shelf.tell(c.lastWords, c.tellClient)
 		return Result{Locks: c.took}, cmp.Or(untold, err)
 	}
-	rows, err := c.shelf.tell(c.messages, s.Notify)
+	rows, err := c.shelf.tell(c.messages, c.tellClient)
 	return Result{Messages: append(rows, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, err
 }
 

@@ -95,6 +95,13 @@ func (s *shelf) tellShelved(from, to int64, notify func([]byte) error) error {
 	return nil
 }
 
+func (c *change) tellClient(notices []byte) error {
+	if notices = c.withoutSkipped(notices); notices == nil || c.Notify == nil {
+		return nil
+	}
+	return c.Notify(notices)
+}
+
 func isNotice(m pgwire.Message) bool { return m.Type() == 'N' || m.Type() == shelved }
 
 func noticesIn(messages []byte) (notices []byte) {

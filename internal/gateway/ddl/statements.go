@@ -133,7 +133,7 @@ func (c *change) runPlain(u catalog.Usage) error {
 	}
 	// It runs once, so its notices need not wait.
 	err = each(run, 0, func(messages []byte) error {
-		others, err := c.shelf.tell(messages, c.Notify)
+		others, err := c.shelf.tell(messages, c.tellClient)
 		c.messages = append(c.messages, others...)
 		return err
 	})
