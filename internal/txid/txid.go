@@ -31,6 +31,13 @@ const (
 	sessionDigits = 16
 )
 
+// Pids below FirstClientPID are no client's. PostgreSQL's own processes have Linux's, under 1<<22,
+// and the cluster's own transactions, which the views of locks show too, have those between.
+const (
+	firstOwnPID, ownPIDs = 1 << 22, 1 << 19
+	FirstClientPID       = firstOwnPID + ownPIDs
+)
+
 // Key identifies a transaction.
 type Key struct {
 	// Session holds the low 64 bits of the series' name.
@@ -39,12 +46,13 @@ type Key struct {
 	Seq uint64
 }
 
-// NewSeries returns the first key of a new series.
+// NewSeries returns the first key of a new series, with a pid that no client has.
 func NewSeries() Key {
 	var b [16]byte
 	_, _ = rand.Read(b[:]) // documented never to fail
 	secret := binary.BigEndian.Uint64(b[8:]) & math.MaxInt64 &^ numberMask
-	return Key{Session: binary.BigEndian.Uint64(b[:8]), Seq: secret | 1}
+	k := Key{Session: binary.BigEndian.Uint64(b[:8]), Seq: secret | 1}
+	return k.WithPID(firstOwnPID + k.PID()%ownPIDs)
 }
 
 // NextSeries returns the first key of another series with k's pid. The same stride leads through all secrets before it repeats one.

@@ -32,10 +32,14 @@ func TestSeriesAreRandom(t *testing.T) {
 	var ones, zeros Key
 	for range 200 {
 		k := NewSeries()
+		if pid := k.PID(); pid < 1<<22 || pid >= FirstClientPID {
+			t.Fatalf("a series has the pid %d", pid)
+		}
+		k = k.WithPID(0)
 		ones = Key{ones.Session | k.Session, ones.Seq | k.Seq}
 		zeros = Key{zeros.Session | ^k.Session, zeros.Seq | ^k.Seq}
 	}
-	if varied := (Key{ones.Session & zeros.Session, ones.Seq & zeros.Seq}); varied != (Key{1<<64 - 1, 0x7fffff << 40}) {
+	if varied := (Key{ones.Session & zeros.Session, ones.Seq & zeros.Seq}); varied != (Key{1<<64 - 1<<31, 0x7fffff << 40}) {
 		t.Errorf("only these bits vary: %x", varied)
 	}
 }

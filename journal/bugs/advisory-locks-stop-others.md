@@ -25,8 +25,10 @@ A session counts as a holder from its first grant. Waiters that hold nothing que
 
 A question is interrupted while there are no locks to lose. Otherwise the statement fails at its timeout and the question goes on alone, since stopping it would release the locks.
 
+That transaction also took the session's settings, so `SET LOCAL ROLE` to a role made in the same block failed it, and all the locks were lost. It needs none, and now has none.
+
 A statement that takes session-level locks among other things now opens their backend first, and keeps it for the batch. The try then meets the known refusal (advisory-both-levels) in place of a wrong answer.
 
 **Cost.** Each PostgreSQL has 12 MB more of shared memory. In single runs on a busy machine, a lock and its release took 1.6 ms before and after, and a lock within a larger statement 5.1 ms against 3.9. 300 waiters now pass one lock on 89 times a second, with 5 ms of work each.
 
-**Tests.** `TestIdleHoldersCostOthersNothing`, `TestWaitersForALockAreNotItsHolders` and `TestATryBesideALockOfTheSameStatement` in `test/session`.
+**Tests.** `TestIdleHoldersCostOthersNothing`, `TestWaitersForALockAreNotItsHolders`, `TestALockUnderANewRoleKeepsTheOthers` and `TestATryBesideALockOfTheSameStatement` in `test/session`.

@@ -85,3 +85,10 @@ func TestATryBesideALockOfTheSameStatement(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+// Only the transaction's own backend knows that role.
+func TestALockUnderANewRoleKeepsTheOthers(t *testing.T) {
+	s := connect(t, 0)
+	s.RunEach("select pg_advisory_lock(7951)", "begin; create role fresh; grant fresh to sluice; set local role fresh", "select pg_advisory_lock(7952)", "rollback")
+	connect(t, 1).Want("f|f", "select pg_try_advisory_xact_lock(7951), pg_try_advisory_xact_lock(7952)")
+}

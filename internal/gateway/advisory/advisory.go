@@ -220,7 +220,7 @@ func (l *Locks) holdsAny() bool {
 }
 
 // Lock takes a lock, and reports whether it got it. With wait, it tries until ctx ends or the LockTimeout has passed.
-// The options are the session's.
+// The options are the session's, without its settings: one that shard 0 refused would cost it all its locks.
 func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (bool, error) {
 	if err := l.Confirm(ctx); err != nil {
 		return false, err
@@ -301,7 +301,7 @@ func (l *Locks) askFor(ctx context.Context, o txn.Options, s shardwire.Statement
 		l.open(o)
 	}
 	t := l.txn
-	if t.SetSettings(o.Settings); len(l.held) > 0 {
+	if len(l.held) > 0 {
 		return l.ask(s)
 	}
 	stop := context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })

@@ -39,7 +39,7 @@ func (s *session) lock(lock advisory.Lock, wait bool) (bool, error) {
 
 func (s *session) lockOptions() txn.Options {
 	v := s.settings.Current
-	return txn.Options{ID: s.id, Role: s.user, Settings: v.Backend, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
+	return txn.Options{ID: s.id, Role: s.user, RetryTimeout: v.RetryTimeout, LockTimeout: v.LockTimeout}
 }
 
 // pinLocks comes before a statement runs. One that takes session-level locks is told their backend at

@@ -115,7 +115,7 @@ func (c *Cluster) othersServing(ctx context.Context, count int) <-chan int {
 }
 
 func (c *Cluster) read(ctx, waiting context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error) {
-	r.Then, r.Attempt.Key = shardwire.Release, txid.Key{Session: rand.Uint64()}.WithPID(cmp.Or(r.Attempt.PID(), rand.Uint32()>>1))
+	r.Then, r.Attempt.Key = shardwire.Release, txid.Key{Session: rand.Uint64()}.WithPID(cmp.Or(r.Attempt.PID(), txid.NewSeries().PID()))
 	var done shardwire.Done
 	err := c.persist(waiting, shard, func(l *Link) (err error) {
 		r.Term, r.Clock = l.Term, c.Clock()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn"
@@ -40,7 +39,7 @@ type Survey struct {
 // Begin starts a Survey, whose reads fail once ctx has ended.
 func Begin(ctx context.Context, txns *txn.Manager, shards int) *Survey {
 	t := txns.NewTxn(nil, nil)
-	t.Begin(txn.Options{ID: txid.ID{Key: txid.Key{Session: rand.Uint64()}}, ReadOnly: true})
+	t.Begin(txn.Options{ID: txid.ID{Key: txid.Key{Session: txid.NewSeries().Session}}, ReadOnly: true})
 	return &Survey{t, shards, context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })}
 }
 

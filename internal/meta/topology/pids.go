@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/meta/store"
+	"github.com/sluicedb/sluice/internal/txid"
 )
 
 // Each run of a gateway has a range of pids to itself. The ranges are given out in turn, so one
@@ -13,16 +14,14 @@ import (
 const (
 	// RangePIDs is how many pids a range has.
 	RangePIDs = 1 << 19
-	// firstPID lies above Linux's, which PostgreSQL's own processes have in the same views.
-	firstPID  = 1 << 22
-	pidRanges = (1<<31 - firstPID) / RangePIDs
+	pidRanges = (1<<31 - txid.FirstClientPID) / RangePIDs
 )
 
 // keyRuns counts the numbers that gateways have drawn. Nobody watches it.
 const keyRuns = "gateway-runs"
 
 // FirstPID returns the start of the gateway's range.
-func (g Gateway) FirstPID() uint32 { return firstPID + uint32(g.Run%pidRanges)*RangePIDs }
+func (g Gateway) FirstPID() uint32 { return txid.FirstClientPID + uint32(g.Run%pidRanges)*RangePIDs }
 
 // SharesPIDs reports whether another run of a gateway is listed with the range of g.
 func (m *Map) SharesPIDs(g Gateway) bool {
