@@ -137,7 +137,9 @@ BEGIN
   FOR i IN 1 .. cardinality(settings) BY 2 LOOP
     CONTINUE WHEN coalesce(sluice.backend_setting(settings[i], true), '') = settings[i + 1];
     usual := usual || ARRAY[settings[i], sluice.backend_setting(settings[i], true)];
-    PERFORM set_config(settings[i], settings[i + 1], true);
+    -- A backend that has not loaded a library gives its settings as empty, which means their defaults.
+    PERFORM set_config(settings[i], CASE WHEN settings[i + 1] <> '' OR strpos(settings[i], '.') = 0 OR 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(settings[i]))
+      THEN settings[i + 1] END, true);
   END LOOP;
   path := pg_catalog.set_config('search_path', path, true);
   IF probes THEN -- a cursor runs nothing until it is read
@@ -170,7 +172,7 @@ BEGIN
   -- A plain SET in the statement would outlast this function's clause, and reach the superuser's code.
   path := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
   FOR i IN 1 .. coalesce(cardinality(usual), 0) BY 2 LOOP
-    PERFORM set_config(usual[i], usual[i + 1], true);
+    PERFORM set_config(usual[i], CASE WHEN usual[i + 1] <> '' OR strpos(usual[i], '.') = 0 OR 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(usual[i])) THEN usual[i + 1] END, true);
   END LOOP;
   RETURN json_build_object('Count', counted, 'Texts', texts, 'Binaries', binaries);
 END $$;
