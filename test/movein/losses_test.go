@@ -209,7 +209,7 @@ func TestAMigrationBesideTheFenceLeavesItLifted(t *testing.T) {
 	// This makes no writer, and keeps the fence from being raised.
 	holder.Run("BEGIN; SELECT pg_advisory_xact_lock(1)")
 	old.Run(`SET session_replication_role = replica; SET application_name = 'sluice import';
-		CREATE FUNCTION sluice_import.hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1); END';
+		CREATE FUNCTION sluice_import.hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1) WHERE current_query() !~ ''sluice_rows''; END';
 		CREATE EVENT TRIGGER hold ON ddl_command_start WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION sluice_import.hold(); ALTER EVENT TRIGGER hold ENABLE REPLICA; RESET ALL`)
 	_, wait := m.until("catching up", "--switch")
 	old.Await("t", "SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")

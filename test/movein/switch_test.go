@@ -66,7 +66,7 @@ func (m move) stalledBack(old testcluster.Session) (resume func() (said string))
 	keeper := testcluster.Dial(m.t, m.from)
 	keeper.Run("BEGIN; REINDEX INDEX gate_pkey") // a lock on the table would hold up an earlier step
 	_, wait := m.until("switched", "--back", "--jobs", "1")
-	old.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND query ~ '^SELECT count.*gate'")
+	old.Await("t", "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation' AND query ~ '^SELECT .*sluice_rows'")
 	return func() string {
 		keeper.Run("ROLLBACK")
 		return wait()

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -22,8 +24,8 @@ func (s *session) checkFence(p *plan.Plan) error {
 
 func mayStoreUnseen(p *plan.Plan) bool {
 	switch st := p.Statement.(type) {
-	case *plan.Query:
-		return st.Stores
+	case *plan.Query: // the triggers see a write of a table
+		return st.Stores && !slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "MERGE"}, st.Command)
 	case *plan.Explain:
 		return st.Analyze && mayStoreUnseen(st.Plan)
 	case *plan.DDL:

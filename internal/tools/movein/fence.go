@@ -73,7 +73,7 @@ func (s side) fence(ctx context.Context) error {
 	}
 	triggers, err := s.texts(ctx, "SELECT format($1, nspname, relname)"+relationsSQL+" AND relkind IN ('r', 'p')", trigger)
 	if err == nil {
-		err = s.run(ctx, append([]string{s.setFence(true)}, triggers...)...)
+		err = s.write(ctx, append([]string{s.setFence(true)}, triggers...)...)
 	}
 	if err == nil && s.isOld {
 		err = s.run(ctx, patient+largeObjectsFence)
@@ -96,14 +96,14 @@ func (s side) isFenced(ctx context.Context) (fenced bool, err error) {
 }
 
 func (s side) unfence(ctx context.Context) error {
-	if s.isOld {
-		if fenced, err := s.isFenced(ctx); err != nil || !fenced {
-			return err
-		}
-	}
 	thaw, err := s.thaw(ctx)
 	if err != nil {
 		return err
 	}
-	return s.run(ctx, strings.Join(append(thaw, s.setFence(false)), ";"))
+	if s.isOld && thaw == nil {
+		if fenced, err := s.isFenced(ctx); err != nil || !fenced {
+			return err
+		}
+	}
+	return s.write(ctx, strings.Join(append(thaw, s.setFence(false)), ";"))
 }

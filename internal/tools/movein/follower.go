@@ -38,18 +38,25 @@ type follower struct {
 	held *follow.Event
 }
 
-func (j *job) follow(ctx context.Context, w way) (*follower, error) {
+var errLostChanges = errors.New("no longer has the changes")
+
+// checkSlot returns the follower's position. A slot would silently begin at its own, if that is later.
+func (j *job) checkSlot(ctx context.Context, w way) (follow.LSN, error) {
 	at, err := w.follower.position(ctx)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	// A slot would silently begin at its own position, if that is later.
 	sound, err := w.leader.texts(ctx, "SELECT '' FROM pg_replication_slots WHERE slot_name = $1 AND wal_status <> 'lost' AND confirmed_flush_lsn <= $2::text::pg_lsn", j.name, at.String())
+	if err == nil && len(sound) == 0 {
+		err = fmt.Errorf("the slot %s %w since %v; end this import with --finish", j.name, errLostChanges, at)
+	}
+	return at, err
+}
+
+func (j *job) follow(ctx context.Context, w way) (*follower, error) {
+	at, err := j.checkSlot(ctx, w)
 	if err != nil {
 		return nil, err
-	}
-	if len(sound) == 0 {
-		return nil, fmt.Errorf("the slot %s no longer has the changes since %v; end this import with --finish", j.name, at)
 	}
 	f := &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables), at: at}
 	if w.leader.isOld {

@@ -50,5 +50,5 @@ func (j *job) republish(ctx context.Context) (added bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return len(statements) > 0, j.cluster.run(ctx, statements...)
+	return len(statements) > 0, j.cluster.write(ctx, statements...)
 }

@@ -43,6 +43,8 @@ const (
 	Finish
 	// Reopen is Finish, and also lets the old server take writes after a switch.
 	Reopen
+	// liftFence only lets the side that leads take writes.
+	liftFence
 )
 
 // Options describe one command.
@@ -85,8 +87,6 @@ type state struct {
 }
 
 const (
-	// lockKey is the advisory lock's, in two halves.
-	lockKey = "1936487785, 1"
 	// patience is for how long a side may be away.
 	patience = 5 * time.Minute
 	// writersPatience is for how long the beginning waits for transactions that were open by then.
@@ -190,6 +190,11 @@ func (j *job) attempt(ctx context.Context) error {
 	if err = j.awaitTurn(ctx); err == nil {
 		err = j.load(ctx)
 	}
+	if err == nil && j.state.Phase != unbegun && j.Action != Check {
+		if err = j.claimCluster(ctx); err == nil {
+			err = j.load(ctx) // an earlier command may have committed meanwhile
+		}
+	}
 	if err == nil {
 		err = j.accept(ctx)
 	}
@@ -206,21 +211,6 @@ func (j *job) attempt(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// awaitTurn takes the lock that the command keeps. If its machine dies with data under way, keepalives alone would not end the session.
-func (j *job) awaitTurn(ctx context.Context) error {
-	err := j.old.run(ctx, "SET tcp_user_timeout = '45s'", "SET LOCAL lock_timeout = '5s'; SELECT pg_advisory_lock("+lockKey+")")
-	if client.Code(err) != lockNotAvailable {
-		return err
-	}
-	holders, err := j.old.texts(ctx, `SELECT format('process %s of the old server, for %s', pid, coalesce(host(client_addr), 'a local client'))
-		FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND granted AND (classid, objid) = (`+lockKey+") AND datname = current_database()")
-	if err != nil {
-		return err
-	}
-	j.say("waiting for another command: %s", strings.Join(holders, ", "))
-	return j.old.run(ctx, "SELECT pg_advisory_lock("+lockKey+")")
 }
 
 // accept adds to the obstacles that earlier commands have accepted.
@@ -301,9 +291,20 @@ func (j *job) loadTables(ctx context.Context, stored []byte) error {
 }
 
 func (j *job) act(ctx context.Context) error {
+	elsewhere, err := j.switchedElsewhere(ctx)
 	switch was := j.state.Phase; {
+	case err != nil:
+		return err
 	case j.Action == Finish || j.Action == Reopen:
-		return j.finish(ctx)
+		return j.finish(ctx, elsewhere)
+	case elsewhere:
+		return errSwitchedElsewhere
+	case j.Action == liftFence && was == following:
+		return j.old.unfence(ctx)
+	case j.Action == liftFence && was == switched:
+		return j.cluster.unfence(ctx)
+	case j.Action == liftFence:
+		return nil
 	case j.followed != unbegun && was != j.followed:
 		j.say("another command has ended the following")
 		return nil
@@ -389,7 +390,7 @@ func (j *job) advance(ctx context.Context) error {
 
 // enter commits a new phase, together with some other SQL.
 func (j *job) enter(ctx context.Context, p phase, with string) error {
-	err := j.cluster.run(ctx, fmt.Sprintf("UPDATE sluice_import.state SET phase = '%s', done = 0; %s", p, with))
+	err := j.cluster.write(ctx, fmt.Sprintf("UPDATE sluice_import.state SET phase = '%s', done = 0; %s", p, with))
 	if err == nil {
 		j.state.Phase, j.state.Done = p, 0
 		j.say("%s", p)
@@ -398,8 +399,12 @@ func (j *job) enter(ctx context.Context, p phase, with string) error {
 }
 
 func (j *job) save(ctx context.Context) error {
-	_, err := j.cluster.Exec(ctx, "UPDATE sluice_import.state SET script = $1, tables = $2", j.state.Script, j.state.Tables)
-	return err
+	script, err1 := json.Marshal(j.state.Script)
+	tables, err2 := json.Marshal(j.state.Tables)
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	}
+	return j.cluster.write(ctx, fmt.Sprintf("UPDATE sluice_import.state SET script = %s, tables = %s", sqltext.Literal(string(script)), sqltext.Literal(string(tables))))
 }
 
 func (j *job) ownSchema() string {
@@ -415,9 +420,13 @@ func (j *job) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return j.cluster.run(ctx, j.ownSchema()+`CREATE TABLE sluice_import.position (lsn pg_lsn); ALTER TABLE sluice_import.position REPLICA IDENTITY FULL;
+	err = j.cluster.run(ctx, j.ownSchema()+turnSQL+`CREATE TABLE sluice_import.position (lsn pg_lsn); ALTER TABLE sluice_import.position REPLICA IDENTITY FULL;
 		INSERT INTO sluice_import.position VALUES ('0/0'); CREATE TABLE sluice_import.state (phase text PRIMARY KEY, done int, script json, tables json);
 		INSERT INTO sluice_import.state VALUES ('`+string(preparing)+"', 0, "+sqltext.Literal(string(script))+", '[]')")
+	if err != nil {
+		return err
+	}
+	return j.claimCluster(ctx)
 }
 
 // prepare reads the old schema, once any change of it would be noticed.
@@ -468,12 +477,15 @@ func (j *job) build(ctx context.Context) error {
 }
 
 // finish leaves the fence of an old server that has been switched from, so that a forgotten client loses no write.
-func (j *job) finish(ctx context.Context) error {
+func (j *job) finish(ctx context.Context, switchedElsewhere bool) error {
 	was := j.state.Phase
 	fenced, err := j.old.isFenced(ctx)
+	if err == nil && fenced && j.Action == Reopen && was == switched {
+		err = j.raiseSequences(ctx)
+	}
 	switch {
 	case err != nil:
-	case fenced && j.Action == Finish && (was == switched || was == unbegun):
+	case fenced && j.Action == Finish && (was == switched || was == unbegun || switchedElsewhere):
 		j.say("the old server goes on refusing writes, until --reopen")
 		err = j.old.stopLeading(ctx, j.name)
 	default:
@@ -482,7 +494,7 @@ func (j *job) finish(ctx context.Context) error {
 	if err != nil || was == unbegun {
 		return err
 	}
-	if err := j.cluster.run(ctx, resumeSQL); err != nil {
+	if err := j.cluster.write(ctx, resumeSQL); err != nil {
 		return err
 	}
 	return j.cluster.clean(ctx, j.name)

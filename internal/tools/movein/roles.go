@@ -78,7 +78,7 @@ func (j *job) carryRoles(ctx context.Context) error {
 // changeRoles commits the changes together with what record writes. What the side refuses is an obstacle.
 func (j *job) changeRoles(ctx context.Context, s side, changes []roleLine, record func(context.Context) error) error {
 	var obstacles []obstacle
-	err := s.run(ctx, "BEGIN")
+	err := s.run(ctx, "BEGIN; "+s.guard)
 	for i := 0; err == nil && i < len(changes); i++ {
 		if err = s.run(ctx, "SAVEPOINT s", changes[i].Make, "RELEASE s"); err != nil && !passes(err) {
 			statement, _, _ := strings.Cut(changes[i].Make, " PASSWORD ")

@@ -112,7 +112,7 @@ func (j *job) copyRows(ctx context.Context) error {
 	}
 	empty, err := j.cluster.texts(ctx, "SELECT 'TRUNCATE ' || string_agg(format('%I.%I', nspname, relname), ', ')"+relationsSQL+" AND relkind IN ('r', 'p') HAVING count(*) > 0")
 	if err == nil {
-		err = j.cluster.run(ctx, append(empty, j.cluster.setPosition(at))...)
+		err = j.cluster.write(ctx, append(empty, j.cluster.setPosition(at))...)
 	}
 	copied := make([]atomic.Int64, len(tables))
 	// Each further round takes the tables that got new files during the last, each in one statement. One that was then empty stays so.
@@ -128,7 +128,7 @@ func (j *job) copyRows(ctx context.Context) error {
 		for i := 0; err == nil && i < len(files); i++ {
 			if files[i].Node != last[i].Node && (copied[i].Swap(0) > 0 || round == 0) {
 				pieces = append(pieces, piece{table: i})
-				err = j.cluster.run(ctx, "DELETE FROM ONLY "+tables[i].Name)
+				err = j.cluster.write(ctx, "DELETE FROM ONLY "+tables[i].Name)
 			}
 		}
 	}
@@ -172,8 +172,13 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 func (w way) copy(ctx context.Context, relation, query string, into *apply.Table) (rows int64, err error) {
 	err = w.leader.read(ctx, relation, query, func(query string) error {
 		return w.follower.onUsersPath(ctx, func() (err error) {
-			rows, err = w.pipe(ctx, query, into)
-			return err
+			if err = w.follower.run(ctx, "BEGIN; "+w.follower.guard); err == nil {
+				rows, err = w.pipe(ctx, query, into)
+			}
+			if err != nil {
+				return errors.Join(err, w.follower.run(ctx, "ROLLBACK"))
+			}
+			return w.follower.run(ctx, "COMMIT")
 		})
 	})
 	return rows, err

@@ -228,6 +228,7 @@ func (j *job) define(ctx context.Context, statements []string) error {
 	if err != nil {
 		return err
 	}
+	config.RuntimeParams["search_path"] = j.cluster.path // as in the rehearsal
 	cluster, err := connect(ctx, config)
 	if err != nil {
 		return err
@@ -241,7 +242,7 @@ func (j *job) define(ctx context.Context, statements []string) error {
 		case setting.MatchString(statement):
 			err = cluster.run(ctx, statement)
 		case i >= j.state.Done:
-			err = cluster.run(ctx, fmt.Sprintf("RESET SESSION AUTHORIZATION; UPDATE sluice_import.state SET done = %d; %s; %s", i+1, grantor, statement))
+			err = cluster.run(ctx, fmt.Sprintf("RESET SESSION AUTHORIZATION; %sUPDATE sluice_import.state SET done = %d; %s; %s", j.cluster.guard, i+1, grantor, statement))
 			j.progress("%d of %d statements", i+1, len(statements))
 		}
 		if err != nil {

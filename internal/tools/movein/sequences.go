@@ -1,6 +1,7 @@
 package movein
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,11 @@ func (f frozen) setValue() string {
 	return fmt.Sprintf("SELECT setval(%s, %d, %t)", sqltext.Literal(f.Name), f.Last, f.Called)
 }
 
+func (f frozen) setValueWithinLimits() string {
+	return fmt.Sprintf("SELECT setval(seqrelid, kept, %t OR kept <> %d) FROM pg_sequence, least(greatest(%[2]d, seqmin), seqmax) kept WHERE seqrelid = %s::regclass",
+		f.Called, f.Last, sqltext.Literal(f.Name))
+}
+
 const sequencesSQL = `SELECT seqrelid::regclass::text, format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %s RESTART %s CYCLE',
 			seqrelid::regclass, seqmin, seqmax, seqstart, CASE WHEN NOT seqcycle THEN 'NO' END),
 		seqincrement > 0, (2::numeric ^ (8 * typlen - 1) - 1)::bigint
@@ -70,7 +76,10 @@ func (s side) freeze(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reads := []string{fmt.Sprintf("BEGIN; SET LOCAL lock_timeout = '%v'", fencePatience)}
+	if err := s.run(ctx, "BEGIN; "+s.guard); err != nil {
+		return errors.Join(err, s.run(ctx, "ROLLBACK"))
+	}
+	reads := []string{fmt.Sprintf("SET LOCAL lock_timeout = '%v'", fencePatience)}
 	for _, q := range sequences {
 		reads = append(reads, fmt.Sprintf("ALTER SEQUENCE %s NO CYCLE; SELECT json_build_object('Last', last_value, 'Called', is_called) FROM %[1]s", q.Name))
 	}
@@ -99,7 +108,11 @@ func (s side) thaw(ctx context.Context) (statements []string, err error) {
 	objects, err := s.frozen(ctx)
 	for _, f := range objects {
 		if statements = append(statements, f.Undo); f.Name != "" {
-			statements = append(statements, f.setValue())
+			set := f.setValue
+			if s.isOld { // see raiseSequences
+				set = f.setValueWithinLimits
+			}
+			statements = append(statements, set())
 		}
 	}
 	if statements != nil {
@@ -128,7 +141,26 @@ func copySequences(ctx context.Context, w way) error {
 		}
 	}
 	if !w.follower.isOld {
-		return w.follower.run(ctx, strings.Join(writes, ";"))
+		return w.follower.write(ctx, strings.Join(writes, ";"))
 	}
 	return w.follower.run(ctx, "BEGIN;"+strings.Join(writes, ";")+";ROLLBACK", keepFrozen(kept))
+}
+
+// raiseSequences has the old server's go on from the cluster's present values, since it may have been given rows with those.
+// One whose value lies beyond its old limits stays at that limit.
+func (j *job) raiseSequences(ctx context.Context) error {
+	kept, err := j.old.frozen(ctx)
+	if err = cmp.Or(err, j.cluster.unfence(ctx)); err != nil {
+		return err
+	}
+	sequences, err := collect(ctx, j.cluster, pgx.RowToStructByPos[sequence], sequencesSQL)
+	for _, q := range sequences {
+		if i := slices.IndexFunc(kept, func(f frozen) bool { return f.Name == q.Name }); i >= 0 && err == nil {
+			err = j.cluster.QueryRow(ctx, "SELECT last_value, is_called FROM "+q.Name).Scan(&kept[i].Last, &kept[i].Called)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return j.old.run(ctx, keepFrozen(kept))
 }

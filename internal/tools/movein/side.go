@@ -41,6 +41,8 @@ type side struct {
 	isOld  bool
 	// path is the search path of the users' code.
 	path string
+	// guard begins each transaction that changes the cluster; see turn.go.
+	guard string
 }
 
 func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
@@ -62,7 +64,7 @@ func connect(ctx context.Context, config *pgx.ConnConfig) (side, error) {
 // again opens another connection to the same side.
 func (s side) again(ctx context.Context) (side, error) {
 	other, err := connect(ctx, s.config)
-	other.isOld, other.path = s.isOld, s.path
+	other.isOld, other.path, other.guard = s.isOld, s.path, s.guard
 	return other, err
 }
 
@@ -141,7 +143,7 @@ func (s side) publish(ctx context.Context, name string, tables []apply.Table) er
 	for _, t := range tables {
 		statements = append(statements, "ALTER PUBLICATION "+name+" ADD TABLE ONLY "+t.Name)
 	}
-	return s.run(ctx, statements...)
+	return s.write(ctx, statements...)
 }
 
 // newSlot returns where one begins, and the name of its snapshot, which lasts until done is called.
@@ -197,7 +199,7 @@ func (s side) stopLeading(ctx context.Context, name string) error {
 	if err := s.dropSlot(ctx, name); err != nil {
 		return err
 	}
-	return s.run(ctx, "DROP PUBLICATION IF EXISTS "+name)
+	return s.write(ctx, "DROP PUBLICATION IF EXISTS "+name)
 }
 
 // clean removes all that the import has made for itself, and so lets the side take writes.
@@ -213,5 +215,5 @@ func (s side) clean(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return s.run(ctx, append(drops, "DROP SCHEMA IF EXISTS sluice_import CASCADE")...)
+	return s.write(ctx, append(drops, "DROP SCHEMA IF EXISTS sluice_import CASCADE")...)
 }

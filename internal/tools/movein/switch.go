@@ -76,21 +76,6 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 	return stopped, copySequences(ctx, w)
 }
 
-// letWrite undoes a fence, on a connection of its own, since the command may have been interrupted.
-func letWrite(ctx context.Context, leader side) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-	defer cancel()
-	s, err := leader.again(ctx)
-	if err == nil {
-		defer s.close()
-		err = s.unfence(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("writes may stay stopped until the next sluice import: %w", err)
-	}
-	return nil
-}
-
 const resumeSQL = "SELECT sluice.suspend_triggers(false)"
 
 func (j *job) switchOver(ctx context.Context) error {
@@ -122,10 +107,10 @@ func (j *job) switchOver(ctx context.Context) error {
 		err = j.old.run(ctx, j.old.setPosition(at))
 	}
 	if err != nil {
-		return errors.Join(err, letWrite(ctx, j.old))
+		return errors.Join(err, j.letWrite(ctx, j.old))
 	}
 	if err := j.enter(ctx, switched, resumeSQL); client.Code(err) != "" && !passes(err) {
-		return errors.Join(err, letWrite(ctx, j.old))
+		return errors.Join(err, j.letWrite(ctx, j.old))
 	} else if err != nil { // it may have committed, so only the next run can tell whether the fence may go
 		return err
 	}
@@ -139,7 +124,7 @@ func (j *job) switchBack(ctx context.Context) error {
 		err = j.carryRolesBack(ctx)
 	}
 	if err != nil {
-		return errors.Join(err, letWrite(ctx, j.cluster))
+		return errors.Join(err, j.letWrite(ctx, j.cluster))
 	}
 	if err = j.enter(ctx, returning, ""); err == nil {
 		j.say("writes were stopped for %v", time.Since(stopped).Round(time.Millisecond))

@@ -34,7 +34,7 @@ func (j *job) carryViews(ctx context.Context, w way) error {
 	leaders, err1 := collect(ctx, w.leader, pgx.RowToStructByPos[view], viewsSQL)
 	followers, err2 := collect(ctx, w.follower, pgx.RowToStructByPos[view], viewsSQL)
 	leftovers, err3 := j.cluster.texts(ctx, `SELECT format('DROP TABLE %s CASCADE', oid::regclass) FROM pg_class WHERE relnamespace = 'sluice_import'::regnamespace AND relname ~ '^staged_'`)
-	if err := errors.Join(err1, err2, err3, j.cluster.run(ctx, leftovers...)); err != nil {
+	if err := errors.Join(err1, err2, err3, j.cluster.write(ctx, leftovers...)); err != nil {
 		return err
 	}
 	var obstacles []obstacle
@@ -60,7 +60,7 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	}
 	switch {
 	case !populated && v.Populated:
-		return true, w.follower.run(ctx, refresh+" WITH NO DATA")
+		return true, w.follower.write(ctx, refresh+" WITH NO DATA")
 	case !populated:
 		return true, nil
 	case v.Populated:
@@ -87,7 +87,7 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	fill := func() error { return w.follower.run(ctx, refresh) }
 	// A gateway takes the view of this name for the materialized one's query, while it exists.
 	staged, rows := fmt.Sprint("sluice_import.staged_", v.OID), fmt.Sprint("sluice_import.rows_of_", v.OID)
-	err = w.follower.run(ctx, fmt.Sprintf("CREATE TABLE %s (LIKE %s); CREATE VIEW %s AS TABLE %[1]s; GRANT USAGE ON SCHEMA sluice_import TO %[4]s; GRANT SELECT ON %[3]s TO %[4]s",
+	err = w.follower.write(ctx, fmt.Sprintf("CREATE TABLE %s (LIKE %s); CREATE VIEW %s AS TABLE %[1]s; GRANT USAGE ON SCHEMA sluice_import TO %[4]s; GRANT SELECT ON %[3]s TO %[4]s",
 		staged, v.Name, rows, v.Owner))
 	if err == nil {
 		_, err = w.copy(ctx, v.Name, "TABLE "+v.Name, &apply.Table{Name: staged})
@@ -96,7 +96,7 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 		err = w.follower.onUsersPath(ctx, fill)
 	}
 	if strings.HasPrefix(client.Code(err), "23") { // an outer join can give a value that its domain lets nobody store
-		if err = w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE"); err == nil {
+		if err = w.follower.write(ctx, "DROP TABLE "+staged+" CASCADE"); err == nil {
 			err = w.follower.onUsersPath(ctx, fill)
 		}
 		if err != nil {
@@ -110,5 +110,5 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	// The old server's may have been refreshed again by now.
 	given, err1 := w.follower.sum(ctx, "v.*", staged)
 	taken, err2 := w.follower.sum(ctx, "v.*", v.Name)
-	return given == taken, errors.Join(err1, err2, w.follower.run(ctx, "DROP TABLE "+staged+" CASCADE"))
+	return given == taken, errors.Join(err1, err2, w.follower.write(ctx, "DROP TABLE "+staged+" CASCADE"))
 }

@@ -1,0 +1,13 @@
+# A reopened server repeated serial values
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** After `--switch`, following and `--reopen`, the old server had the cluster's rows, and gave their numbers again.
+
+**Cause.** Its sequences got the values that they had at the switch.
+
+**Fix.** `--reopen` first stores the cluster's present values. One beyond a sequence's old limits leaves it at that limit.
+
+**Cost.** One query for each sequence.
+
+**Test.** `TestAReopenedServerGoesOnFromTheClustersSequences` in `test/movein`.
