@@ -235,7 +235,7 @@ func callingEffects(f *Function, far Usage) Effects {
 		Calls: true, CallsAlways: !f.onlyAwaits, CallsSteadily: f.Volatility != Volatile, Clock: true, Session: true, Varies: far.Varies || f.Volatility == Volatile,
 		Writes: far.Writes, Stores: far.Stores || far.WritesRows(far.Footprint), Notifies: far.Notifies, Notices: far.Notices,
 		Query: far.Query, Asks: far.Asks, Folds: far.Folds, RecallsShared: far.RecallsShared, CallsDefer: far.Defers || far.CallsDefer,
-		CallsAnything: far.AnyTable || far.CallsAnything, NeedsAnswers: true,
+		CallsAnything: far.AnyTable || far.CallsAnything, NeedsAnswers: true, Signals: far.Signals,
 	}
 }
 

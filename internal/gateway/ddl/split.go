@@ -3,7 +3,6 @@ package ddl
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -33,7 +32,7 @@ func (r *Runner) EndSplit(ctx context.Context, now timestamp.Timestamp, shards i
 }
 
 func (r *Runner) changeLayout(ctx context.Context, now timestamp.Timestamp, shards int, s shardwire.Statement, review Review, beforeCommit func(*txn.Txn, txid.Key) error) error {
-	id := txid.ID{Key: txid.Key{Session: rand.Uint64()}, Issued: uint32(now.Elapsed() / time.Second)}
+	id := txid.ID{Key: txid.Key{Session: txid.NewSeries().Session}, Issued: uint32(now.Elapsed() / time.Second)}
 	t := r.txns.NewTxn(nil, nil)
 	defer t.Close()
 	defer context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })()
