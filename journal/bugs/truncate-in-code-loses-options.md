@@ -6,7 +6,7 @@
 
 **Cause.** They were read from the client's text.
 
-**Fix.** They are read from the statement that PL/pgSQL runs. The frame of a function in SQL has only its name and the statement's number, so that statement is found in its body. Among namesakes that truncate there too, or the statements of one `EXECUTE`, one that names the table is taken, then one that cascades, and then one in its schema. So an `EXECUTE` that truncates one table twice gives both the same options.
+**Fix.** They are read from the statement that PL/pgSQL runs. The frame of a function in SQL has only its name and the statement's number, so that statement is found in its body. Among namesakes that truncate there too, or the statements of one `EXECUTE`, one that names the table is taken, then one that cascades, and then one in its schema. An `EXECUTE` that truncates one table twice with different options gave both the same, as a later tester showed, and is now refused.
 
 **Cost.** None.
 

@@ -126,6 +126,7 @@ func TestATruncateInCodeHasItsOwnOptions(t *testing.T) {
 		`CREATE FUNCTION wipe() RETURNS void LANGUAGE sql AS $f$ SELECT ';', E'\';', $$;$$; /* ; /* ; */ ; */ TRUNCATE scratch;; TRUNCATE "t" CASCADE -- ;
 			; TRUNCATE scratch RESTART IDENTITY $f$`, "SELECT wipe(), 'restart identity'",
 		"DO $$BEGIN EXECUTE 'TRUNCATE scratch RESTART IDENTITY; TRUNCATE public.t; TRUNCATE scratch CASCADE'; END$$")
+	s.Fails("0A000", "DO $$BEGIN EXECUTE 'TRUNCATE t; TRUNCATE t RESTART IDENTITY'; END$$")
 	var options []string
 	for _, x := range dial(t, cluster.DSNs()[0]).start("s", 0, "p").readTo(position(s)) {
 		options = append(options, x.changes[0][len(x.changes[0])-1:])

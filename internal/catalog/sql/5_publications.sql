@@ -37,6 +37,8 @@ CREATE FUNCTION pg_sluice.capture_truncate() RETURNS trigger LANGUAGE plpgsql SE
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   cascades CONSTANT text := '\mcascade[\s;]*$';
+  restarts CONSTANT text := '\mrestart\s+identity\M';
+  names_it CONSTANT text := '(?<![\w$])' || regexp_replace(replace(tg_table_name, '"', '""'), '([ -/:-@[-^`{-~])', '\\\1', 'g') || '(?![\w$])';
   stack text;
   frame text[];
   statement text;
@@ -49,13 +51,15 @@ BEGIN
   END IF;
   IF statement !~ ';\s*\S' THEN
     statement := regexp_replace(statement, '"[^"]*"|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g');
+  ELSIF (SELECT count(DISTINCT (bare ~* cascades, bare ~* restarts)) > 1 FROM pg_sluice.truncations(statement) WHERE spelled ~* names_it) THEN
+    PERFORM sluice.refuse(format('one EXECUTE cannot truncate the published table %I twice with different options', tg_table_name), 'Give each TRUNCATE an EXECUTE of its own.');
   ELSE -- the likeliest of several
     statement := coalesce((SELECT bare FROM (SELECT statement, NULL UNION ALL SELECT prosrc, pronamespace FROM pg_proc WHERE proname = frame[1]::name) AS texts (source, schema),
       pg_sluice.truncations(source) WHERE number = coalesce(frame[2]::integer, number)
-      ORDER BY spelled !~* ('(?<![\w$])' || regexp_replace(replace(tg_table_name, '"', '""'), '([ -/:-@[-^`{-~])', '\\\1', 'g') || '(?![\w$])'), bare !~* cascades,
+      ORDER BY spelled !~* names_it, bare !~* cascades,
         schema <> quote_ident(tg_table_schema)::regnamespace, number LIMIT 1), '');
   END IF;
-  PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* cascades)::integer + 2 * (statement ~* '\mrestart\s+identity\M')::integer), '', ''::text, NULL, NULL);
+  PERFORM pg_sluice.capture(concat('T', left(tg_argv[0], 16), (statement ~* cascades)::integer + 2 * (statement ~* restarts)::integer), '', ''::text, NULL, NULL);
   RETURN NULL;
 END $$;
 
