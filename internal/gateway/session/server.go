@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/gateway/advisory"
 	"github.com/sluicedb/sluice/internal/gateway/boundary"
@@ -168,6 +169,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 	for _, row := range values {
 		srv.defaults[string(row[0])] = string(row[1])
 	}
+	srv.defaults["search_path"] = catalog.DefaultSearchPath // the superuser has a path of its own
 	version, err := strconv.Atoi(srv.defaults["server_version_num"])
 	if err != nil {
 		return nil, fmt.Errorf("read PostgreSQL's version: %w", err)
