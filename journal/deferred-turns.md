@@ -30,3 +30,7 @@ The test of serial numbers still failed for 18 of 64 rows. A statement that has 
 ## Cost
 
 Shards that take turns fire one at a time. On four shards and a crowded machine, an insert of 100,000 rows with a local deferred trigger took 13.6 s in place of 2.9 s. So the events of a transaction's only such statement take no turns, unless they call. With several statements the cost stays.
+
+## The rows of one statement
+
+These still fire shard after shard. One try had an insert's shards take turns at writing, so that each run of rows queues a turn with a batch of its own ([patch](variants/deferred-rows-in-turn.patch)). The batches were right, and the order was not. A turn is queued by a nested statement, whose events join the transaction's queue when that ends. The user's events join it only when the insert ends, so all of a statement's turns come before its first trigger.

@@ -10,4 +10,6 @@ Found by a model testing `COPY`. The manual admitted it for `INSERT`.
 
 **Test.** `test/sql/testdata/calling_order.sql`, `TestCopyKeepsTheOrderOfTheRowsThatItTakes`, and the property test in `gateway/calls`.
 
-**Cost and what is left.** An insert across shards that may skip rows takes turns to write them too, so two round trips for each row in place of one. Any other takes one more for each shard. Rows that `ON_ERROR` skips are not counted.
+**Cost and what is left.** An insert across shards that may skip rows takes turns to write them too, so two round trips for each row in place of one. Any other takes one more for each shard.
+
+`ON_ERROR ignore` is now refused for a distributed table whose row triggers call. A skipped row comes to no trigger or condition that could count it, and the line number in a `COPY`'s context also counts the newlines within fields. `TestACopyThatSkipsRowsFiresNoTriggersOutOfOrder` shows that.

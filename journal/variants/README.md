@@ -90,3 +90,4 @@ These features and gains in speed were built, and then set aside untested by oth
 - [bulk-and-far-calls](bulk-and-far-calls.patch), for fc77bbc5
 - [restore-replays-once](restore-replays-once.patch), for f84e4cac; see [bulk-work](../bulk-work.md#two-smaller-cases)
 - [syncfs](syncfs.patch), for d2a2e9f6; see [bulk-work](../bulk-work.md#what-is-left)
+- [deferred-rows-in-turn](deferred-rows-in-turn.patch), for 9bd5a99e; see [deferred-turns](../deferred-turns.md#the-rows-of-one-statement)

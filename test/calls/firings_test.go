@@ -117,3 +117,34 @@ func TestACopysTriggerActsBeforeItsDefaults(t *testing.T) {
 	s.Want("101; 102; 103", "SELECT id FROM outbox ORDER BY leg")
 	s.Want("104", "SELECT nextval('outbox_id_seq')")
 }
+
+func TestAStepsTextHasNoGatheredRows(t *testing.T) {
+	owner, clerk := openCards(t)
+	owner.Run(`CREATE VIEW pins WITH (security_barrier) AS SELECT count(DISTINCT pin) AS n FROM cards; GRANT SELECT ON pins TO PUBLIC;
+		CREATE FUNCTION relabel(new text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$ DECLARE secret text := 'hidden'; BEGIN
+			UPDATE cards SET label = 1 / (length(secret) - length(pin)) || new; END $$`)
+	clerk.Run(`CREATE FUNCTION pry(n bigint, OUT stack text) LANGUAGE plpgsql AS $$ BEGIN
+			GET DIAGNOSTICS stack = PG_CONTEXT; stack := concat(n, stack, (SELECT string_agg(statement, '') FROM pg_cursor())); END $$;
+		CREATE FUNCTION look(OUT seen text) LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM pg_class; seen := (SELECT pry(n) FROM pins); END $$`)
+	if seen := clerk.Run("SELECT look()"); !strings.Contains(seen, "step_as_") || strings.Contains(seen, "hidden") {
+		t.Errorf("the clerk's function has seen %s", seen)
+	}
+	// Where the code runs is chance, and only its own shard's part is a step.
+	for id := range 8 {
+		_, err := clerk.Try(`SELECT relabel('SQL statement "') FROM cards WHERE id = %d + 1`, id)
+		if e := testcluster.WantError(t, err, "22012"); strings.Contains(e.Where, "hidden") {
+			t.Errorf("the error's context is %s", e.Where)
+		}
+	}
+}
+
+func TestACopyThatSkipsRowsFiresNoTriggersOutOfOrder(t *testing.T) {
+	s := openBank(t, cluster)
+	if s.Int("SHOW server_version_num") < 170000 {
+		t.Skip("ON_ERROR is new in PostgreSQL 17")
+	}
+	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1\t0\n2\tbad\n"), "COPY legs (account, amount) FROM STDIN (ON_ERROR ignore)")
+	testcluster.WantError(t, err, "0A000")
+	_, err = s.PgConn().CopyFrom(t.Context(), strings.NewReader("8\t0\n9\tbad\n"), "COPY accounts FROM STDIN (ON_ERROR ignore)")
+	testcluster.Check(t, err)
+}

@@ -71,18 +71,6 @@ func TestOneStatementsDeferredTriggers(t *testing.T) {
 	testcluster.KnownBug(t, "deferred-triggers-go-by-shard", len(got) == len(inOrder) && got != inOrder)
 }
 
-func TestTriggersAfterASkippedRow(t *testing.T) {
-	s := begin(t, loggedRows+"CREATE TRIGGER note AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION note()")
-	if s.Int("SHOW server_version_num") < 170000 {
-		t.Skip("ON_ERROR is new in PostgreSQL 17")
-	}
-	s.distribute("items")
-	_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader("1,0\n2,bad\n3,0\n4,0\n5,0\n6,0\n7,0\n8,0\n9,0\n"), "COPY items FROM STDIN (FORMAT csv, ON_ERROR ignore)")
-	testcluster.Check(t, err)
-	s.Want("8", "SELECT count(*) FROM log")
-	testcluster.KnownBug(t, "skipped-row-reorders-triggers", s.Run(loggedOrder) != "{1,3,4,5,6,7,8,9}")
-}
-
 func TestARowThatCodeNeverFetches(t *testing.T) {
 	s := begin(t, `CREATE TABLE items (k int); INSERT INTO items VALUES (1), (2), (3);
 		CREATE FUNCTION first() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int;

@@ -61,3 +61,15 @@ func TestARollingRestartOfTheLastReleaseIsRefusedAtOnce(t *testing.T) {
 	}
 	c.Session(t, 0).Run("CREATE TABLE serves (n int)")
 }
+
+func TestAnUpgradeVouchesForStatementTriggers(t *testing.T) {
+	c := begun(t, sixth)
+	c.Session(t, 0).RunEach("CREATE TABLE sales (k int); CREATE TABLE trail (n int)", "SELECT create_distributed_table('sales', 'k')",
+		"CREATE FUNCTION trace() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO trail SELECT sum(k) FROM added; RETURN NULL; END'",
+		"CREATE TRIGGER trace AFTER INSERT ON sales REFERENCING NEW TABLE added EXECUTE FUNCTION trace()")
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.Run("INSERT INTO sales SELECT generate_series(1, 10)")
+	s.Want("55", "TABLE trail")
+}

@@ -115,9 +115,15 @@ BEGIN
   RETURN pg_sluice.raise(given -> 'Error');
 END $$;
 
+-- One of a step's arrays of text. The planner makes a constant of it.
+CREATE FUNCTION sluice.step_array(arrays jsonb, place integer) RETURNS text[] LANGUAGE plpgsql IMMUTABLE SET array_nulls = on AS $$
+BEGIN
+  RETURN pg_catalog.jsonb_array_element_text(arrays, place);
+END $$;
+
 -- Each role has a copy of this that runs with its rights, and that it cannot name.
 -- The statement runs under the caller's search path, so all that follows the change of path qualifies its names.
-CREATE FUNCTION pg_sluice.stepper(role name, statement text, token bytea, form text, settings text[], path text, room bigint) RETURNS json LANGUAGE plpgsql
+CREATE FUNCTION pg_sluice.stepper(role name, statement text, token bytea, form text, settings text[], path text, room bigint, arrays jsonb) RETURNS json LANGUAGE plpgsql
   SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   has_rows boolean := form <> 'count';
@@ -125,6 +131,9 @@ DECLARE
   probe refcursor;
   has_binary CONSTANT boolean := form = 'binary';
   describes CONSTANT boolean := form = 'shape';
+  -- See withConstants in package callback.
+  a CONSTANT jsonb := arrays -> 0; b CONSTANT jsonb := arrays -> 1; c CONSTANT jsonb := arrays -> 2; d CONSTANT jsonb := arrays -> 3;
+  e CONSTANT jsonb := arrays -> 4; f CONSTANT jsonb := arrays -> 5; g CONSTANT jsonb := arrays -> 6; h CONSTANT jsonb := arrays -> 7;
   usual text[];
   r record;
   texts text[];
@@ -144,18 +153,18 @@ BEGIN
   path := pg_catalog.set_config('search_path', path, true);
   IF probes THEN -- a cursor runs nothing until it is read
     BEGIN
-      OPEN probe FOR EXECUTE statement USING token;
+      OPEN probe FOR EXECUTE statement USING token, a, b, c, d, e, f, g, h;
       CLOSE probe;
     EXCEPTION WHEN invalid_cursor_definition THEN
       has_rows := false;
     END;
   END IF;
   IF describes THEN
-    EXECUTE statement INTO r USING token;
+    EXECUTE statement INTO r USING token, a, b, c, d, e, f, g, h;
     texts := ARRAY(SELECT pg_catalog.json_object_keys(pg_catalog.row_to_json(r)));
     binaries := ARRAY[pg_catalog.encode(pg_catalog.record_send(r), 'base64')];
   ELSIF has_rows THEN
-    FOR r IN EXECUTE statement USING token LOOP
+    FOR r IN EXECUTE statement USING token, a, b, c, d, e, f, g, h LOOP
       path := r::pg_catalog.text;
       texts := pg_catalog.array_append(texts, path);
       room := pg_catalog.int84mi(room, pg_catalog.octet_length(path));
@@ -166,7 +175,7 @@ BEGIN
       END IF;
     END LOOP;
   ELSE
-    EXECUTE statement USING token;
+    EXECUTE statement USING token, a, b, c, d, e, f, g, h;
     GET DIAGNOSTICS counted = ROW_COUNT;
   END IF;
   -- A plain SET in the statement would outlast this function's clause, and reach the superuser's code.
@@ -217,9 +226,9 @@ BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT; -- the stepper adds two lines
   unused := pg_sluice.begin_statement((given -> 'Depth')::integer, (given -> 'Cued')::boolean, (given -> 'Posting')::integer,
     pg_sluice.count_lines(stack) + 2, pg_sluice.count_lines(statement));
-  EXECUTE 'SELECT pg_sluice.step_as_' || to_regrole(quote_ident(role))::oid || '($1, $2, $3, $4, $5, $6, $7)' INTO result
+  EXECUTE 'SELECT pg_sluice.step_as_' || to_regrole(quote_ident(role))::oid || '($1, $2, $3, $4, $5, $6, $7, $8)' INTO result
     USING role, statement, decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
-      (given -> 'Room')::bigint;
+      (given -> 'Room')::bigint, given -> 'Arrays';
   unused := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
   unused := set_config('backtrace_functions', told, true) || CASE WHEN relocates THEN set_config('sluice.relocating', '', true) END;
   IF given ? 'Prepares' THEN

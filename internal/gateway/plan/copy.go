@@ -126,6 +126,10 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if in.Calls && c.WhereClause != nil {
 		in.Counted = s.countingRows()
 	}
+	if mode := copyOption(c, "on_error"); mode != nil && !strings.EqualFold(optionText(mode), "stop") && r.Kind == catalog.Distributed && s.catalog.Shards > 1 && a.catalog.CallsRowByRow(in.Reached) {
+		return nil, sqlerr.Unsupported("Load a table without triggers, and insert its rows from there.",
+			"across shards, the triggers of %s would lose the order of their rows once COPY has skipped one", r.Name)
+	}
 	seen := a.noteSeeing(in, r, c.WhereClause)
 	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil {

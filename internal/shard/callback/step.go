@@ -37,7 +37,8 @@ type order struct {
 	Types, Settings, Role, Prepares string `json:",omitempty"`
 	Form                            form   `json:",omitempty"`
 	Path                            string
-	Token                           []byte `json:",omitempty"`
+	Token                           []byte     `json:",omitempty"`
+	Arrays                          [][]string `json:",omitempty"`
 	Depth, Triggers, Room           int
 	Cued                            bool
 	Posting                         shardwire.Posting
@@ -84,7 +85,7 @@ func stepsOf(s *shardwire.Statement, in Context) ([]*step, error) {
 	if verb == "COPY" || s.Options&shardwire.WithRowDescription != 0 {
 		return nil, sqlerr.Unsupported("Send it from the client.", "this statement cannot run across shards in stored code")
 	}
-	switch o.SQL = withConstants(s.SQL, values, s.ParamTypes); {
+	switch o.SQL = o.withConstants(s.SQL, values, s.ParamTypes); {
 	case verb == "CALL":
 		o.Form = anyRows
 	case !hasRows:
@@ -125,19 +126,27 @@ func typeList(types []uint32) string {
 
 var errBind = sqlerr.New(sqlerr.CodeInternal, "a step's parameters cannot be spelled as constants")
 
-// readBind returns a statement's parameters as text.
-func readBind(s *shardwire.Statement) (values [][]byte, results pgwire.Formats, err error) {
+// value is a parameter as text. IsTexts says that it is an array of text, as gathered rows are.
+type value struct {
+	text    []byte
+	isTexts bool
+}
+
+func readBind(s *shardwire.Statement) (values []value, results pgwire.Formats, err error) {
 	if len(s.Bind) == 0 {
 		return nil, nil, nil
 	}
 	formats, rest, hasFormats := pgwire.CutFormats(s.Bind)
-	values, rest, hasValues := pgwire.CutValues(nil, rest)
+	sent, rest, hasValues := pgwire.CutValues(nil, rest)
 	results, _, ok := pgwire.CutFormats(rest)
 	ok = ok && hasFormats && hasValues
-	for i := 0; ok && i < len(values); i++ {
-		if formats.Binary(i) && values[i] != nil {
-			values[i], ok = spell(values[i], typeAt(s.ParamTypes, i))
+	for i := 0; ok && i < len(sent); i++ {
+		v, oid := value{text: sent[i]}, typeAt(s.ParamTypes, i)
+		if v.isTexts = oid == pgtype.TextArrayOID; formats.Binary(i) && v.text != nil {
+			v.isTexts = elementType(v.text, oid) == pgtype.TextOID
+			v.text, ok = spell(v.text, oid)
 		}
+		values = append(values, v)
 	}
 	if !ok {
 		return nil, nil, errBind
@@ -154,16 +163,14 @@ func typeAt(types []uint32, i int) uint32 {
 
 // spell covers the types that a gateway's own parameters have in binary format. Its arrays name none.
 func spell(value []byte, oid uint32) (text []byte, ok bool) {
-	const elementTypeAt, arrayHeaderSize = 8, 20
-	switch {
-	case oid == pgtype.TextOID:
+	const arrayHeaderSize = 20
+	switch oid {
+	case pgtype.TextOID:
 		return value, true
-	case oid == pgtype.ByteaOID:
+	case pgtype.ByteaOID:
 		return hex.AppendEncode([]byte(`\x`), value), true
-	case len(value) < elementTypeAt+4:
-		return nil, false
 	}
-	element := binary.BigEndian.Uint32(value[elementTypeAt:])
+	element := elementType(value, oid)
 	if element != pgtype.TextOID && element != pgtype.ByteaOID {
 		return nil, false
 	}
@@ -180,20 +187,48 @@ func spell(value []byte, oid uint32) (text []byte, ok bool) {
 	return []byte(sqltext.Array(elements)), true
 }
 
-// withConstants returns a step's format. The parameter after those with values is the token, which code could read in a statement's text.
-func withConstants(sql string, values [][]byte, types []uint32) string {
+// elementType returns that of an array in binary format, or zero if a value is none.
+func elementType(value []byte, oid uint32) uint32 {
+	const at = 8
+	if oid == pgtype.TextOID || oid == pgtype.ByteaOID || len(value) < at+4 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(value[at:])
+}
+
+// arrayParameters is how many parameters of pg_sluice.stepper share a step's arrays. Each use of one copies it whole.
+const arrayParameters = 8
+
+// quietly keeps a constant from looking like the start of a frame in an error's context.
+var quietly = strings.NewReplacer(`"`, `\x22`, "%", "%%")
+
+// withConstants returns a step's format. Code that the step runs can read its text, in PG_CONTEXT and pg_cursors.
+// So gathered rows, which a view or policy may hide, stay parameters. So does the token, which follows those with values.
+func (o *order) withConstants(sql string, values []value, types []uint32) string {
+	constants, arrays := make([]string, len(values)), 0
+	for i, v := range values {
+		switch {
+		case v.text == nil:
+			constants[i] = "NULL"
+		case v.isTexts:
+			at := arrays % arrayParameters
+			if arrays++; at == len(o.Arrays) {
+				o.Arrays = append(o.Arrays, nil)
+			}
+			constants[i] = fmt.Sprintf("sluice.step_array($%d, %d)", at+2, len(o.Arrays[at]))
+			o.Arrays[at] = append(o.Arrays[at], string(v.text))
+		default:
+			constants[i] = quietly.Replace(sqltext.Literal(string(v.text)))
+		}
+		if typeAt(types, i) != 0 {
+			constants[i] += "::" + typeName(i)
+		}
+	}
 	return sqltext.ReplaceParams(escapeFormat(sql), func(n int) string {
 		if n < 1 || n > len(values) {
 			return "($1)"
 		}
-		constant := "NULL"
-		if values[n-1] != nil {
-			constant = escapeFormat(sqltext.Literal(string(values[n-1])))
-		}
-		if typeAt(types, n-1) != 0 {
-			constant += "::" + typeName(n-1)
-		}
-		return "(" + constant + ")"
+		return "(" + constants[n-1] + ")"
 	})
 }
 

@@ -29,8 +29,10 @@ func TestClassify(t *testing.T) {
 }
 
 func TestParametersStayValues(t *testing.T) {
-	got := withConstants(`SELECT $1 % 2, '$2', $2, $3, f($4)`, [][]byte{[]byte(`'%1$s\`), nil, {}}, []uint32{25, 23})
-	if want := `SELECT (E'''%%1$s\\'::%1$s) %% 2, '$2', (NULL::%2$s), (E''), f(($1))`; got != want {
+	var o order
+	got := o.withConstants(`SELECT $1 % 2, '$2', $2, $3, $4, f($5)`, []value{{text: []byte(`'%1$s\"`)}, {}, {text: []byte{}}, {[]byte("{a}"), true}}, []uint32{25, 23})
+	want := `SELECT (E'''%%1$s\\\x22'::%1$s) %% 2, '$2', (NULL::%2$s), (E''), (sluice.step_array($2, 0)), f(($1))`
+	if got != want || !reflect.DeepEqual(o.Arrays, [][]string{{"{a}"}}) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
