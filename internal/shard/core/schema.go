@@ -47,8 +47,11 @@ func (c *Core) endChange(e *commit.Entry, version uint64) {
 // plannedFor reports whether r's plans hold. Shards change version one after another, and a statement that
 // has run on some cannot be planned again. So its parts pass over changes that only concern other tables.
 func (c *Core) plannedFor(r *shardwire.Request) bool {
+	if r.Schema == 0 || r.Schema == c.version() {
+		return true
+	}
 	// The rest of a statement that has called has begun. Its code locks each table only as it comes to it, so it keeps its version.
-	if r.Schema == 0 || r.Schema == c.version() || r.Resumes() && c.outlives(r) {
+	if r.Resumes() && c.outlives(r) {
 		return true
 	}
 	return r.Flags.Has(shardwire.Joint) && !c.missed(r, func(e *commit.Entry) bool {

@@ -86,11 +86,13 @@ DO $$ DECLARE c CURSOR FOR SELECT logged(id) FROM jobs; BEGIN PERFORM FROM far; 
 SELECT ran()
 COMMIT
 
--- Code with DDL is no different.
-lone: DO $$ DECLARE job int; BEGIN CREATE TABLE IF NOT EXISTS done (id int); FOR job IN SELECT logged(id) FROM jobs LOOP INSERT INTO done VALUES (job); EXIT WHEN job = 3; END LOOP; END $$
-SELECT ran()
-CREATE PROCEDURE migrate() LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN FOR job IN SELECT logged(id) FROM jobs LOOP EXECUTE format('CREATE TABLE made_%s (id int)', job); EXIT WHEN job = 2; END LOOP; ALTER TABLE jobs ADD note text; END $$
+-- Code with DDL is no different. It may use only plain tables, so no other script may place one of these names.
+CREATE TABLE lone_jobs AS SELECT generate_series(1, 100) AS id
+CREATE FUNCTION lone_take(job int) RETURNS int LANGUAGE sql AS 'DELETE FROM lone_jobs WHERE id = job RETURNING id'
+lone: DO $$ DECLARE job int; BEGIN CREATE TABLE IF NOT EXISTS lone_done (id int); FOR job IN SELECT lone_take(id) FROM lone_jobs LOOP INSERT INTO lone_done VALUES (job); EXIT WHEN job = 3; END LOOP; END $$
+SELECT count(*) FROM lone_jobs
+CREATE PROCEDURE migrate() LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN FOR job IN SELECT lone_take(id) FROM lone_jobs LOOP EXECUTE format('CREATE TABLE made_%s (id int)', job); EXIT WHEN job = 5; END LOOP; ALTER TABLE lone_jobs ADD note text; END $$
 lone: CALL migrate()
-SELECT ran()
-TABLE made_2
+SELECT count(*) FROM lone_jobs
+TABLE made_5
 DROP SCHEMA lone_loops CASCADE
