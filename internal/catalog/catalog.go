@@ -91,6 +91,8 @@ type Catalog struct {
 	operatorNamed map[string][]Operator
 	tableKeys     map[string]TableKey
 	crossings     map[string]*Crossing
+	// hasInexact is findInexact, once.
+	hasInexact func() bool
 	// fields, fired and turns are made when first needed; see indexFields, indexTriggers and wantedTurns.
 	fields func() map[string][]uint32
 	fired  func() map[uint32][]*Relation
@@ -201,6 +203,7 @@ func (c *Catalog) addRoles(roles []*Role) {
 
 func (c *Catalog) resetIndexes() {
 	c.fields, c.fired, c.turns = sync.OnceValue(c.indexFields), sync.OnceValue(c.indexTriggers), sync.OnceValue(c.wantedTurns)
+	c.hasInexact = sync.OnceValue(c.findInexact)
 }
 
 // Relations returns all of the users' relations. The caller must not change the slice.

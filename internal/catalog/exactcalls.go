@@ -17,11 +17,10 @@ var namesInexact = regexp.MustCompile(`(?i)xml|xpath|tsquery|ts_rewrite`)
 
 // meetsInexact reports whether any of a function's variables may have a type that PrintsInexactly.
 func (c *Catalog) meetsInexact(f *Function) bool {
-	relations := slices.Clone(c.fired()[f.OID])
-	functions := append(c.calledBy(f.whole), f)
-	if f.whole.Dynamic != "" {
-		relations, functions = c.relations, c.functions
+	if f.whole.Dynamic != "" && c.hasInexact() {
+		return true
 	}
+	relations, functions := c.fired()[f.OID], append(c.calledBy(f.whole), f)
 	for _, t := range f.whole.Tables {
 		relations = slices.Concat(relations, c.tablesNamed(t))
 	}
@@ -30,6 +29,11 @@ func (c *Catalog) meetsInexact(f *Function) bool {
 		types = append(types, c.typesNamed(routine.TypeRef{Name: name.Name})...)
 	}
 	return namesInexact.MatchString(f.whole.Text()) || slices.ContainsFunc(types, c.PrintsInexactly)
+}
+
+// findInexact reports whether any relation or function has such a type.
+func (c *Catalog) findInexact() bool {
+	return slices.ContainsFunc(c.TypesIn(c.relations, c.functions), c.PrintsInexactly)
 }
 
 // speller returns routine.Calling.Spell.

@@ -6,7 +6,7 @@ Found by a model following up a reading of the code.
 
 **Cause.** PostgreSQL skips a row that its own transaction has written since the query began. A call locked all rows at once, or each by its key, which finds the new version.
 
-**Fix.** If the code may write a locked table, the listing also takes each row's `ctid`, and the late lock skips a row of the transaction's own that lies elsewhere. Rows are then locked one at a time. `xmin` and `cmin` would not do: a write that is rolled back changes `cmin`.
+**Fix.** If the code may write a locked table, the listing also takes each row's `ctid`, and the late lock skips a row of the transaction's own that lies elsewhere. Rows are then locked one at a time. That takes the right to the whole table, which is asked first. With it, a query now locks late even if it does not use its table's key. `xmin` and `cmin` would not do: a write that is rolled back changes `cmin`.
 
 A query that cannot lock late, such as one with `LIMIT`, still returns such rows. So does one on a reference table, or by a role that may read only some columns.
 

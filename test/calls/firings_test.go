@@ -116,6 +116,8 @@ func TestACopysTriggerActsBeforeItsDefaults(t *testing.T) {
 	testcluster.Check(t, err)
 	s.Want("101; 102; 103", "SELECT id FROM outbox ORDER BY leg")
 	s.Want("104", "SELECT nextval('outbox_id_seq')")
+	s.RunEach("DELETE FROM outbox", "EXPLAIN ANALYZE INSERT INTO outbox (leg) VALUES (1), (2)")
+	s.Want("101; 102", "SELECT id FROM outbox ORDER BY leg")
 }
 
 func TestAStepsTextHasNoGatheredRows(t *testing.T) {
@@ -123,13 +125,14 @@ func TestAStepsTextHasNoGatheredRows(t *testing.T) {
 	owner.Run(`CREATE VIEW pins WITH (security_barrier) AS SELECT count(DISTINCT pin) AS n FROM cards; GRANT SELECT ON pins TO PUBLIC;
 		CREATE FUNCTION relabel(new text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$ DECLARE secret text := 'hidden'; BEGIN
 			UPDATE cards SET label = 1 / (length(secret) - length(pin)) || new; END $$`)
-	clerk.Run(`CREATE FUNCTION pry(n bigint, OUT stack text) LANGUAGE plpgsql AS $$ BEGIN
-			GET DIAGNOSTICS stack = PG_CONTEXT; stack := concat(n, stack, (SELECT string_agg(statement, '') FROM pg_cursor())); END $$;
-		CREATE FUNCTION look(OUT seen text) LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM pg_class; seen := (SELECT pry(n) FROM pins); END $$`)
-	if seen := clerk.Run("SELECT look()"); !strings.Contains(seen, "step_as_") || strings.Contains(seen, "hidden") {
+	// The block and the function both run on shard 0, so the block's backend runs the last step.
+	clerk.RunEach(`CREATE TABLE seen (what text); CREATE FUNCTION pry(n bigint, OUT stack text) LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM FROM seen; GET DIAGNOSTICS stack = PG_CONTEXT; stack := concat(n, stack, (SELECT string_agg(statement, '') FROM pg_cursor())); END $$`,
+		"DO $$ DECLARE stack text := (SELECT pry(n) FROM pins); BEGIN INSERT INTO seen VALUES (stack); END $$")
+	if seen := clerk.Run("TABLE seen"); !strings.Contains(seen, "step_as_") || strings.Contains(seen, "hidden") {
 		t.Errorf("the clerk's function has seen %s", seen)
 	}
-	// Where the code runs is chance, and only its own shard's part is a step.
+	// Only the part for the code's own shard is a step.
 	for id := range 8 {
 		_, err := clerk.Try(`SELECT relabel('SQL statement "') FROM cards WHERE id = %d + 1`, id)
 		if e := testcluster.WantError(t, err, "22012"); strings.Contains(e.Where, "hidden") {

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -20,4 +21,31 @@ func TestACursorWithALimitSkipsRewrittenRows(t *testing.T) {
 		n := 0; FOR r IN c LOOP n := n + 1; UPDATE accounts SET balance = 0; END LOOP; END $$`)
 	// PostgreSQL gives 1.
 	testcluster.KnownBug(t, "cursor-in-code-repeats-rows", s.Int("SELECT visits()") == 8)
+}
+
+func TestATriggerArchivesAValueThatBreaksItsDomain(t *testing.T) {
+	s := openBank(t, cluster)
+	s.RunEach(`CREATE DOMAIN quantity AS int; CREATE TABLE stock (id int, amount quantity); CREATE TABLE archive (LIKE stock);
+		SELECT create_distributed_table('stock', 'id'); INSERT INTO stock VALUES (1, -1);
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO archive TABLE gone; RETURN NULL; END';
+		CREATE TRIGGER keep AFTER DELETE ON stock REFERENCING OLD TABLE gone EXECUTE FUNCTION keep()`,
+		"ALTER DOMAIN quantity ADD CHECK (VALUE >= 0) NOT VALID")
+	_, err := s.Try("DELETE FROM stock")
+	testcluster.KnownBug(t, "code-checks-domains-again", testcluster.SQLState(err) == "23514")
+}
+
+func TestAVariableBesideAFunctionWithUnknownColumns(t *testing.T) {
+	s := openBank(t, cluster)
+	s.Run(`CREATE FUNCTION words(v tsvector, lexeme text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT min(lexeme) FROM accounts, unnest(v)); END'`)
+	got, _ := s.Try("SELECT words('a', 'mine')") // PostgreSQL gives 42702
+	testcluster.KnownBug(t, "variable-wins-over-unknown-column", got == "mine")
+}
+
+func TestAFunctionReadsItsCallersVariables(t *testing.T) {
+	s := openBank(t, cluster)
+	s.RunEach(`CREATE TABLE seen (what text);
+		CREATE FUNCTION pry() RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM seen; RETURN (SELECT string_agg(statement, '') FROM pg_cursor()); END $$`,
+		`DO $$ DECLARE secret text := 'hidden'; stack text := (SELECT pry() WHERE (SELECT count(DISTINCT balance) FROM accounts) < length(secret));
+			BEGIN INSERT INTO seen VALUES (stack); END $$`)
+	testcluster.KnownBug(t, "call-shows-variables-to-its-functions", strings.Contains(s.Run("TABLE seen"), "hidden"))
 }

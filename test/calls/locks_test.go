@@ -44,3 +44,15 @@ func TestARowThatChangesBeforeItIsFetchedIsCheckedAgain(t *testing.T) {
 	}
 	s.Run("COMMIT")
 }
+
+func TestACursorLocksLateByAKeyThatItDoesNotSelect(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	clerk, role := asClerk(t, s)
+	s.Run(`GRANT SELECT (balance), UPDATE (balance) ON accounts TO %s; CREATE FUNCTION first(OUT x int) LANGUAGE plpgsql AS $$
+		DECLARE c CURSOR FOR SELECT balance FROM accounts FOR UPDATE; BEGIN OPEN c; FETCH c INTO x; CLOSE c; END $$`, role)
+	clerk.Want("100", "SELECT first()")
+	s.Run("UPDATE accounts SET balance = 100") // which waits until every shard has freed the rows
+	s.RunEach("BEGIN", "SELECT first()")
+	other.Want("7", "SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE SKIP LOCKED) free")
+	s.Run("ROLLBACK")
+}

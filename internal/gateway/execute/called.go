@@ -185,12 +185,12 @@ func (c *calling) lateLocks(env *Env, answer *calls.Answer, s Statement, q *plan
 	if outer != nil {
 		written = outer.CodeWrites
 	}
-	locks := q.LockLate(len(s.ParamTypes), written)
-	if locks != nil && locks.Singly {
+	locks := q.LockLate(len(s.ParamTypes), written, false)
+	if locks != nil && locks.Rights != nil {
 		if granted, err := (&Run{x: c.run.x, session: env, env: *env}).askRights(locks.Rights); err != nil {
 			return nil, err
 		} else if !granted {
-			locks = q.LockLate(len(s.ParamTypes), "")
+			locks = q.LockLate(len(s.ParamTypes), written, true)
 		}
 	}
 	if locks != nil && locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {

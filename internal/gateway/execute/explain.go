@@ -48,8 +48,12 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	if query.Access.Code == shardwire.Folds && query.Modifies && !explain.Analyze {
 		return sqlerr.Unsupported("Declare the function STABLE or VOLATILE.", "a writing statement cannot be explained if it calls a function that is falsely declared IMMUTABLE")
 	}
+	var notices []byte
 	if explain.Analyze {
 		r.record(query)
+		if notices, err = r.actFirst(j, e); err != nil {
+			return err
+		}
 	} else if explain.Stores() {
 		r.env.txn.Record()
 	}
@@ -68,7 +72,7 @@ func (r *Run) addExplain(j *job, explain *plan.Explain) error {
 	}
 	steps[len(steps)-1].Sequel = query.Sequel()
 	lines, err := render(steps, explain.Format, r.env.Catalog.Shards)
-	result := &fixed{messages: e.notices, tag: "EXPLAIN"}
+	result := &fixed{messages: append(notices, e.notices...), tag: "EXPLAIN"}
 	for _, line := range lines {
 		result.messages = pgwire.AppendRow(result.messages, []byte(line))
 	}

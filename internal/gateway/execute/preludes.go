@@ -9,6 +9,14 @@ import (
 	"github.com/sluicedb/sluice/internal/pgwire"
 )
 
+// actFirst runs the preludes of a query, if it takes several steps and is none itself.
+func (r *Run) actFirst(j *job, e *execution) (notices []byte, err error) {
+	if e.query.Preludes == nil || len(e.steps) <= 1 || j.statement.firings != nil {
+		return nil, nil
+	}
+	return r.runPreludes(j, e.query.Preludes)
+}
+
 // runPreludes has a statement's BEFORE statement triggers act ahead of its steps, and returns their notices. They then do not act again.
 func (r *Run) runPreludes(j *job, p *plan.Preludes) (notices []byte, err error) {
 	if p.Refusal != nil {

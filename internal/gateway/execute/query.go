@@ -55,10 +55,10 @@ func (r *Run) addQuery(j *job, p *plan.Plan, q *plan.Query, first bool) (added b
 		return false, err
 	}
 	r.record(q)
-	if q.Preludes != nil && len(e.steps) > 1 && j.statement.firings == nil {
-		if r.watchKeys().earlyNotices, err = r.runPreludes(j, q.Preludes); err != nil {
-			return false, err
-		}
+	if notices, err := r.actFirst(j, e); err != nil {
+		return false, err
+	} else if notices != nil {
+		r.keyWrites.earlyNotices = notices
 	}
 	if needsCursor(j.statement, q) {
 		if step := e.cursorStep(); step != nil {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,14 +25,14 @@ type LateLocks struct {
 	// Reads has the tables that it reads without a lock. Lock is right only while it sees those as Rows did.
 	Reads shardwire.Tables
 	// Singly says that Lock skips a row which the transaction has written since Rows, and so must be given one at a time.
-	// Rights are what that takes.
 	Singly bool
+	// Rights are those that the two take beyond the query's own.
 	Rights []physical.Right
 }
 
 // LockLate returns nil unless a query with so many parameters locks all the rows that it finds, and can look at them twice.
-// Written has the tables that the code may write meanwhile.
-func (q *Query) LockLate(parameters int, written shardwire.Tables) *LateLocks {
+// Written has the tables that the code may write meanwhile. Restricted says that the role lacks the Rights that it would ask for otherwise.
+func (q *Query) LockLate(parameters int, written shardwire.Tables, restricted bool) *LateLocks {
 	if q.Locking != Unlimited {
 		return nil
 	}
@@ -54,12 +55,15 @@ func (q *Query) LockLate(parameters int, written shardwire.Tables) *LateLocks {
 			return nil
 		}
 		// Each copy of a reference table has its own places.
-		watch := table.Locked && table.Relation.Kind != catalog.Reference && written.Meets(s.catalog.Roots(table.Relation.OID))
-		if own && (s.hasHeirs(table.Relation) || !keys.add(table, watch)) {
-			return nil
-		}
+		watch := !restricted && table.Locked && table.Relation.Kind != catalog.Reference && written.Meets(s.catalog.Roots(table.Relation.OID))
 		if watch {
 			watched, l.Singly = append(watched, table), true
+		}
+		needsRight := watch || own && hidesRowName(table)
+		if needsRight && restricted || own && (s.hasHeirs(table.Relation) || !keys.add(table)) {
+			return nil
+		}
+		if needsRight {
 			l.Rights = append(l.Rights, physical.Right{Schema: table.Relation.Schema, Relation: table.Relation.Name, Privilege: "SELECT"})
 		}
 		if !table.Locked {
@@ -104,13 +108,17 @@ func joinsOnlyTables(from []*pg.Node) bool {
 // rowKeys has the columns that identify the rows of some tables, and those of them by which a row can be searched for.
 type rowKeys struct{ all, searched []*pg.Node }
 
-// add reports whether a table has such columns. MayRead says that the role is sure to have the right to all.
-func (k *rowKeys) add(table *scope.Source, mayRead bool) bool {
+// hidesRowName reports whether a query leaves out one of those columns, to which its role may so have no right.
+func hidesRowName(table *scope.Source) bool {
+	return slices.ContainsFunc(rowName(table.Relation), func(name string) bool { return !table.Fields[table.Relation.ColumnIndex(name)].Column.Used })
+}
+
+// add reports whether a table has such columns.
+func (k *rowKeys) add(table *scope.Source) bool {
 	r, had := table.Relation, len(k.searched)
 	for _, name := range rowName(r) {
 		i := r.ColumnIndex(name)
-		// The role may have no right to a column that the query does not use, and an array would lose its collation.
-		if !table.Fields[i].Column.Used && !mayRead || r.Columns[i].Collation != "" {
+		if r.Columns[i].Collation != "" { // an array would lose it
 			return false
 		}
 		column := tree.Ref(table.Name, table.Fields[i].Name)
