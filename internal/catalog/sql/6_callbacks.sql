@@ -185,12 +185,12 @@ BEGIN
   END LOOP;
   RETURN json_build_object('Count', counted, 'Texts', texts, 'Binaries', binaries);
 END $$;
-REVOKE EXECUTE ON FUNCTION pg_sluice.stepper FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION pg_sluice.stepper(name, text, bytea, text, text[], text, bigint, jsonb) FROM PUBLIC;
 
 -- The copies are written straight to pg_proc, so that they keep no role from being dropped.
 CREATE FUNCTION sluice.make_steppers() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.stepper'::regproc);
+  copy pg_proc := (SELECT p FROM pg_proc p WHERE oid = 'pg_sluice.stepper(name, text, bytea, text, text[], text, bigint, jsonb)'::regprocedure);
 BEGIN
   DELETE FROM pg_proc WHERE proname >= 'step_as_' AND proname < 'step_at' AND pronamespace = copy.pronamespace
     AND (proowner NOT IN (SELECT oid FROM pg_authid) OR prosrc <> copy.prosrc);
