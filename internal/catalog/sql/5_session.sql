@@ -77,7 +77,7 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 
 -- Spells a value so that it reads the same under any DateStyle, IntervalStyle and TimeZone.
-CREATE FUNCTION sluice.spell(anyelement) RETURNS text LANGUAGE sql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601'
+CREATE FUNCTION sluice.spell(anyelement) RETURNS text LANGUAGE sql STABLE SET datestyle = 'ISO' SET intervalstyle = 'iso_8601' SET extra_float_digits = 3
   AS 'SELECT $1::pg_catalog.text';
 
 -- Converts a value to the target's type as storing it would: field by field, and without cutting what is too long.

@@ -63,3 +63,32 @@ BEGIN
   sample := pg_catalog.textout(written);
   RETURN sample;
 END $$;
+
+-- Returns a text for a value, by default its output, unless that is read as another value. Few types have an equality
+-- that tells all their values apart, so this compares their bytes.
+CREATE FUNCTION sluice.read_back(value anyelement, spelled text DEFAULT '') RETURNS text LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
+DECLARE
+  written CONSTANT pg_catalog.text := CASE WHEN pg_catalog.texteq(spelled, '') THEN pg_catalog.concat(value) ELSE spelled END;
+  sent CONSTANT record := ROW(value);
+BEGIN
+  value := pg_catalog.textout(written);
+  IF pg_catalog.record_image_eq(sent, ROW(value)) THEN
+    RETURN written;
+  END IF;
+  RAISE feature_not_supported USING MESSAGE = pg_catalog.format('a value of type %s cannot pass between shards, since its text is read as another value', pg_catalog.pg_typeof(value)),
+    HINT = 'Use another type, or cast the value to text and back if that changes nothing of use.';
+END $$;
+
+-- The text of a range, given those of its bounds.
+CREATE FUNCTION sluice.spell_range(span anyrange, lower text, upper text) RETURNS text LANGUAGE sql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT CASE WHEN isempty($1) THEN 'empty' ELSE concat(CASE WHEN lower_inc($1) THEN '[' ELSE '(' END,
+    '"' || regexp_replace($2 COLLATE "C", E'["\\\\]', E'\\&\\&', 'g') || '"', ',', '"' || regexp_replace($3 COLLATE "C", E'["\\\\]', E'\\&\\&', 'g') || '"',
+    CASE WHEN upper_inc($1) THEN ']' ELSE ')' END) END
+$$;
+
+-- The output of a seg, with all digits for each bound that it has rounded.
+CREATE FUNCTION sluice.spell_segment(printed text, lower real, upper real) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+  SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 AS $$
+  SELECT string_agg(CASE WHEN nullif(btrim(part, ' <>~'), '')::real <> bound THEN concat(' ', substring(part FROM '[<>~]'), bound, ' ') ELSE part END, '..' ORDER BY n)
+  FROM unnest(string_to_array($1 COLLATE "C", '..'), ARRAY[$2, $3]) WITH ORDINALITY AS bounds (part, bound, n)
+$$;

@@ -26,7 +26,7 @@ func (a *Answer) ChooseFormats(cat *catalog.Catalog, dates, floats bool) (pgwire
 		return nil, nil
 	}
 	for _, c := range a.Columns {
-		garbled := dates && cat.HoldsDates(c.Type) || floats && cat.Holds(c.Type, floatTypes...)
+		garbled := dates && cat.HoldsDates(c.Type) || floats && cat.HoldsFloats(c.Type)
 		if garbled && (a.Command == "CALL" || !slices.Contains(floatTypes, c.Type) && !slices.Contains(timeTypes, c.Type)) {
 			return nil, sqlerr.Unsupported("RESET DateStyle and extra_float_digits.", "stored code cannot get these values from other shards under the present settings")
 		}

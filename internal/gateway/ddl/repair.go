@@ -97,8 +97,8 @@ func (c *change) tableRepairs(old, r *catalog.Relation) (steps []func() error) {
 // shareValue gives all shards' rows one value for a new column.
 func (c *change) shareValue(r *catalog.Relation, f fill) error {
 	replies, err := c.under(f.settings, first, sql(fmt.Sprintf(
-		"SELECT sluice.spell(v), pg_catalog.quote_nullable(sluice.spell(v)) FROM (SELECT (%s)::%s::%s OFFSET 0) AS computed (v)",
-		catalog.Rebind(f.expression, "sql"), f.typeName, f.column.TypeName)))
+		"SELECT sluice.spell(v), pg_catalog.quote_nullable(sluice.spell(v)) FROM (SELECT %s OFFSET 0) AS computed (v)",
+		c.after.Exactly(fmt.Sprintf("(%s)::%s::%s", catalog.Rebind(f.expression, "sql"), f.typeName, f.column.TypeName), f.column.Type))))
 	if err != nil {
 		return err
 	}

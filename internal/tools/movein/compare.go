@@ -46,6 +46,9 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 	if err := j.compareObjects(ctx); err != nil {
 		return err
 	}
+	if err := j.checkValues(ctx, f.leader); err != nil {
+		return err
+	}
 	if f.leader.isOld {
 		if err := j.carryViews(ctx, f.way); err != nil {
 			return err

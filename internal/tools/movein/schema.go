@@ -146,7 +146,12 @@ func split(text string) (statements []string) {
 type obstacle struct{ Name, What string }
 
 func (j *job) obstacles(ctx context.Context) ([]obstacle, error) {
-	return collect(ctx, j.old, pgx.RowToStructByPos[obstacle], obstaclesSQL, j.state.Phase == unbegun)
+	obstacles, err := collect(ctx, j.old, pgx.RowToStructByPos[obstacle], obstaclesSQL, j.state.Phase == unbegun)
+	if err != nil {
+		return nil, err
+	}
+	inexact, err := j.old.inexactValues(ctx)
+	return append(obstacles, inexact...), err
 }
 
 var errObstacles = errors.New("there are obstacles")
