@@ -3,13 +3,13 @@ package etcd
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,7 +53,7 @@ func readContents(file []byte) (contents, error) {
 			compacted = max(compacted, mvcc.BytesToRev(value).Main)
 		case is(schema.MetaTermKeyName), is(schema.MetaConfStateName): // etcd takes these from the log and the members
 		default:
-			c.Own[fmt.Sprintf("%q %q", bucket, key)] = crc32.ChecksumIEEE(value)
+			c.Own[ownName(bucket, key)] = crc32.ChecksumIEEE(value)
 		}
 		return nil
 	})
@@ -79,7 +79,7 @@ func (c *contents) readWrite(key, value []byte) error {
 func (c *contents) note(r store.Record) { c.Records[r.Key], c.Revision = versionOf(r), r.Revision }
 
 func (c contents) clone() contents {
-	c.Records = maps.Clone(c.Records)
+	c.Records, c.Own = maps.Clone(c.Records), maps.Clone(c.Own)
 	return c
 }
 
@@ -125,15 +125,16 @@ func (c contents) vetReplayed(entries []*raftpb.Entry, read contents) error {
 	}
 	for name, sum := range c.Own {
 		if got, ok := read.Own[name]; !ok || got != sum {
-			return errors.New(name + " is not as it was written")
+			return fmt.Errorf("%w: %s", errOwnDiffers, name)
 		}
 	}
 	return c.vetAll(read)
 }
 
-// replay does what etcd does with a Swap. Any entry that is not a node's may change etcd's own records.
+// replay does what etcd does with a Swap. It forgets those of etcd's own records that any other entry may change.
 func (c *contents) replay(entry *raftpb.Entry) {
 	var request pb.InternalRaftRequest
+	var change raftpb.ConfChange
 	known := entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &request) == nil
 	switch swap := request.GetTxn(); {
 	case known && len(swap.GetCompare()) == 1 && len(swap.GetSuccess()) == 1:
@@ -141,6 +142,10 @@ func (c *contents) replay(entry *raftpb.Entry) {
 		if key := string(put.GetKey()); c.Records[key].Revision == swap.Compare[0].GetModRevision() {
 			c.note(store.Record{Key: key, Value: put.GetValue(), Revision: c.Revision + 1})
 		}
+	case entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, &change) == nil:
+		delete(c.Own, memberName(types.ID(change.GetNodeId())))
+	case known && request.GetClusterMemberAttrSet() != nil:
+		delete(c.Own, memberName(types.ID(request.GetClusterMemberAttrSet().GetMember_ID())))
 	case !known || len(entry.Data) > 0 && request.GetCompaction() == nil:
 		c.Own = nil
 	}

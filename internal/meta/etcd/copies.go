@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"strings"
 
@@ -85,6 +86,9 @@ func (n *Node) answerVet(ctx context.Context, copied contents) (none struct{}, e
 	}
 	if err := m.vouch(ctx); err != nil {
 		return none, err
+	}
+	if !maps.Equal(copied.Own, m.own.Load().sums) { // if the members have only changed since, the next copy passes
+		return none, errOwnDiffers
 	}
 	for {
 		if known := m.known.Load(); known.Revision >= copied.Revision {

@@ -145,6 +145,36 @@ func TestDamageAfterTheLeadersCheckDoesNotSpread(t *testing.T) {
 	}
 }
 
+func TestDamageToEtcdsOwnRecordsIsNotSealed(t *testing.T) {
+	nodes := startNodes(t, func(*Node) error { return nil })
+	for i, text := range []string{`"peerURLs"`, "storageVersion", "authRevision"} {
+		var m *member
+		for _, n := range nodes {
+			eventually(t, func() error { return put(t.Context(), n.Node, "key", nil) })
+		}
+		// A write can replace the page just before its bit flips.
+		eventually(t, func() error {
+			if m = nodes[i].member.Load(); m == nil {
+				return errUnavailable
+			}
+			if err := errors.Join(m.vouch(t.Context()), flipBits(m, []byte(text[len(text)-6:]))); err != nil {
+				return err
+			}
+			if err := m.vouch(t.Context()); !errors.Is(err, errOwnDiffers) {
+				t.Logf("after damage to %s the check gave %v", text, err)
+				return errors.New("it was not found")
+			}
+			return nil
+		})
+		eventually(t, func() error {
+			if now := nodes[i].member.Load(); now == nil || now == m || !now.inQuorum() {
+				return errors.New("the member has not been replaced")
+			}
+			return nil
+		})
+	}
+}
+
 func TestACopyIsJudgedByLaterWrites(t *testing.T) {
 	file, written := writeDatabase(t)
 	last := written[len(written)-1]

@@ -9,11 +9,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+
 	"github.com/sluicedb/sluice/internal/meta/store"
 )
 
-// checkInterval is how often a running member reads its whole database, which is some hundred kilobytes.
-const checkInterval = 5 * time.Second
+const (
+	// checkInterval is how often a running member reads its whole database, which is some hundred kilobytes.
+	checkInterval = 5 * time.Second
+	// ownTries is how often it does so before it believes a difference in etcd's own records. The members may have changed meanwhile.
+	ownTries = 8
+)
 
 // guard knows what a running member's database should hold. It hears of each write from etcd's memory, and not from the disk.
 type guard struct {
@@ -25,6 +32,14 @@ type guard struct {
 	damage chan error
 	// sealed is the index of the last seal.
 	sealed uint64
+	// own is nil before the first check.
+	own atomic.Pointer[checked]
+}
+
+// checked is what etcd's own records were at a database's last check.
+type checked struct {
+	database backend.Backend
+	sums     map[string]uint32
 }
 
 // keepGuard runs until the member stops or is damaged.
@@ -76,17 +91,34 @@ func (m *member) guardFromNow() (lostTrack bool) {
 	return false
 }
 
-// check reads the database as a newcomer would get it, and seals it if it is sound.
-func (m *member) check() (contents, error) {
+// readVetted reads the database as a newcomer would get it.
+func (m *member) readVetted() (contents, error) {
 	var file bytes.Buffer
-	snapshot := m.Server.Backend().Snapshot() // which first makes it durable
+	database := m.Server.Backend()
+	snapshot := database.Snapshot() // which first makes it durable
 	_, err := snapshot.WriteTo(&file)
 	if err = errors.Join(err, snapshot.Close()); err != nil {
-		return contents{}, m.condemn(err)
+		return contents{}, err
 	}
 	read, err := readContents(file.Bytes())
 	if known := m.known.Load(); err == nil && known != nil {
 		err = known.vetAll(read)
+	}
+	if own := m.own.Load(); err == nil && own != nil && own.database == database { // the sender has vouched for a new one
+		err = vetOwn(own.sums, read.Own, m.Server.Cluster().(*membership.RaftCluster))
+	}
+	if err == nil {
+		m.own.Store(&checked{database, read.Own})
+	}
+	return read, err
+}
+
+// check seals the database if it is sound.
+func (m *member) check() (contents, error) {
+	read, err := m.readVetted()
+	for try := 1; try < ownTries && errors.Is(err, errOwnDiffers); try++ {
+		time.Sleep(pollInterval)
+		read, err = m.readVetted()
 	}
 	if err != nil {
 		return contents{}, m.condemn(err)
