@@ -3,7 +3,6 @@
 package datadir
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,18 +46,16 @@ func Claim(dir, role, own string) (release func(), err error) {
 
 func check(dir string, want label, own string) error {
 	var found label
-	text, err := os.ReadFile(filepath.Join(dir, labelFile))
-	if err == nil {
-		err = json.Unmarshal(text, &found)
-	}
-	switch {
-	case err != nil:
+	path := filepath.Join(dir, labelFile)
+	switch err := ReadJSON(path, &found); {
+	case err != nil, found.Format < 1:
 		return create(dir, want, own)
 	case found.Format != want.Format:
 		return fmt.Errorf("%s has data format %d, and this release reads format %d", dir, found.Format, want.Format)
 	case found.Role != want.Role:
 		return fmt.Errorf("%s belongs to %s, not to %s", dir, found.Role, want.Role)
 	}
+	_ = WriteJSON(path, want, 0o644) // which gives an earlier release's a checksum; a node with a full disk must still start
 	return nil
 }
 
@@ -76,8 +73,7 @@ func create(dir string, l label, own string) error {
 			return fmt.Errorf("%s is neither empty nor a Sluice data directory: it holds %s", dir, name)
 		}
 	}
-	text, _ := json.Marshal(l)
-	return errors.Join(WriteFile(filepath.Join(dir, labelFile), text, 0o644), Sync(filepath.Dir(dir)))
+	return errors.Join(WriteJSON(filepath.Join(dir, labelFile), l, 0o644), Sync(filepath.Dir(dir)))
 }
 
 const temporary = ".new"

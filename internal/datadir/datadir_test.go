@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,4 +43,30 @@ func TestClaim(t *testing.T) {
 	}
 	release()
 	refused(dir, "shard 2", "belongs to shard 1")
+}
+
+func TestNoFlippedBitInALabelStopsItsNode(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, labelFile)
+	claim := func(text []byte) []byte {
+		t.Helper()
+		if err := errors.Join(os.WriteFile(path, text, 0o644), os.WriteFile(filepath.Join(dir, "member.json"), nil, 0o644)); err != nil {
+			t.Fatal(err)
+		}
+		release, err := Claim(dir, "shard 1", "member.*")
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		release()
+		mended, _ := os.ReadFile(path)
+		return mended
+	}
+	sound := claim([]byte(`{"format":1,"role":"shard 1"}`)) // as release 0.6.0 wrote it
+	for bit := range 8 * len(sound) {
+		text := bytes.Clone(sound)
+		text[bit/8] ^= 1 << (bit % 8)
+		if mended := claim(text); !bytes.Equal(mended, sound) {
+			t.Fatalf("%s has become %s", text, mended)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,12 +67,8 @@ func ClusterID(key secret.Secret) string { return hex.EncodeToString(key.Derive(
 func (h *home) close() { _ = h.dir.Close() }
 
 func (h *home) load() error {
-	text, err := os.ReadFile(filepath.Join(h.dir.Name(), identityFile))
 	var found identity
-	if err == nil {
-		err = json.Unmarshal(text, &found)
-	}
-	switch {
+	switch err := datadir.ReadJSON(filepath.Join(h.dir.Name(), identityFile), &found); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		slog.Warn("replacing a damaged "+identityFile, "error", err)
@@ -89,9 +84,5 @@ func (h *home) load() error {
 }
 
 func (h *home) save() error {
-	text, err := json.Marshal(h.identity)
-	if err != nil {
-		return err
-	}
-	return datadir.WriteFile(filepath.Join(h.dir.Name(), identityFile), append(text, '\n'), 0o644)
+	return datadir.WriteJSON(filepath.Join(h.dir.Name(), identityFile), h.identity, 0o644)
 }

@@ -2,8 +2,6 @@ package etcd
 
 import (
 	"context"
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,8 +26,7 @@ type savedNodes struct {
 // loadNodes prefers the configuration if it has changed since the file was written.
 func loadNodes(root string, configured []string) []string {
 	var saved savedNodes
-	text, _ := os.ReadFile(filepath.Join(root, nodesFile))
-	if json.Unmarshal(text, &saved) == nil && slices.Equal(saved.Configured, configured) {
+	if datadir.ReadJSON(filepath.Join(root, nodesFile), &saved) == nil && slices.Equal(saved.Configured, configured) {
 		return saved.Current
 	}
 	return configured
@@ -45,8 +42,7 @@ func (n *Node) followMembers(m *member) error {
 }
 
 func (n *Node) setAddrs(addrs []string) error {
-	text, _ := json.Marshal(savedNodes{n.configured, addrs})
-	if err := datadir.WriteFile(filepath.Join(n.root, nodesFile), text, 0o600); err != nil {
+	if err := datadir.WriteJSON(filepath.Join(n.root, nodesFile), savedNodes{n.configured, addrs}, 0o600); err != nil {
 		return err
 	}
 	n.addrs.Store(&addrs)
