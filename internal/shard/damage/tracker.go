@@ -146,7 +146,8 @@ func (t *Tracker) Close() {
 
 // IsHardship tells the errors that say nothing of the files.
 func IsHardship(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, errInDoubt)
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, errInDoubt) ||
+		errors.Is(err, errUnanswered)
 }
 
 // begin takes on a set of bounds. It and the methods down to notePrepared need the lock.

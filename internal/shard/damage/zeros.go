@@ -2,9 +2,11 @@ package damage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/wal"
@@ -29,6 +31,8 @@ type PageQuestion struct {
 
 // ErrBehind means that a Tracker does not know the log to have been applied so far.
 var ErrBehind = errors.New("this member has not applied that part of the log")
+
+var errUnanswered = fmt.Errorf("no other member has said whether a page should be zeros: %w", syscall.ETIMEDOUT)
 
 // AnswerPage gives zero for a page that is zeros, has never been logged, or is not there.
 func (t *Tracker) AnswerPage(q PageQuestion) (wal.LSN, error) {
@@ -119,8 +123,18 @@ func (t *Tracker) judgeZeros(file bounds.File, page int, content []byte) error {
 			return t.judge(func() (*bounds.Loss, error) { return t.set.JudgeUnlogged(file, page, other), nil })
 		}
 	}
-	if isUnbuilt || !t.unsure.Load() || !t.askOthers(file, page) {
+	if isUnbuilt || !t.unsure.Load() {
 		return nil
 	}
-	return t.judge(t.testRead(file, page, content))
+	if t.askOthers(file, page) {
+		return t.judge(t.testRead(file, page, content))
+	}
+	// A standby goes on, since after a stop of all members each would wait for the others' replay.
+	var err error
+	t.withSet(func() {
+		if t.leads {
+			err = errUnanswered
+		}
+	})
+	return err
 }

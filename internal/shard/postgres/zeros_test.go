@@ -118,3 +118,27 @@ func TestMemberWithoutBoundsAsksAboutItsZeros(t *testing.T) {
 		})
 	}
 }
+
+func TestPrimaryWithoutBoundsWaitsForAnAnswerAboutZeros(t *testing.T) {
+	var answer atomic.Pointer[[]wal.LSN]
+	answer.Store(new([]wal.LSN))
+	o := smallOptions(t)
+	o.AskOthers = func(damage.PageQuestion) []wal.LSN { return *answer.Load() }
+	a := primaryWith(t, o)
+	a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
+	a.checkpoint()
+	file := a.fileOf("t")
+	a.checkpoint()
+	a = a.restartNode()
+	check(errors.Join(a.root.RemoveAll(boundsFile), a.root.RemoveAll(extentsFile)))
+	a.overwrite(file, 3, zeroPage[:])
+	a.promote(3)
+	read := func() error {
+		return a.search.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 3*pageSize, pageSize, zeroPage[:])
+	}
+	if err := read(); !damage.IsHardship(err) {
+		t.Fatalf("with no answer the read gave %v", err)
+	}
+	answer.Store(&[]wal.LSN{0})
+	check(read())
+}
