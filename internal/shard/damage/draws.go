@@ -10,9 +10,6 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// maxSequences bounds the watches, of which a user has only so many. The scrub reads the other sequences, only later.
-const maxSequences = 1024
-
 // draws shows the bounds each sequence's page that a primary writes, while the kernel still has it as written. No record tells of most draws.
 type draws struct {
 	heard chan struct{}
@@ -31,21 +28,26 @@ func (d *draws) logged(r *wal.Record) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, b := range r.Blocks {
-		if file, _ := bounds.FileOf(b.Relation, 0); !d.known[file] && len(d.known) < maxSequences {
+		if file, _ := bounds.FileOf(b.Relation, 0); !d.known[file] {
 			d.known[file] = true
 			d.ask(file, false)
 		}
 	}
 }
 
-// changed takes a notice of a watched file.
+// changed takes a notice of any file, or of anyName.
 func (d *draws) changed(name string, gone bool) {
 	file, _ := bounds.ParseFile(name)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if gone {
+	switch {
+	case name == anyName:
+		for file := range d.known {
+			d.ask(file, false)
+		}
+	case gone:
 		delete(d.known, file)
-	} else {
+	case d.known[file]:
 		d.ask(file, true)
 	}
 }

@@ -29,8 +29,12 @@ type notices struct {
 	buffer  [4096]byte
 }
 
-// anyName stands for notices that the kernel has had no room for.
-const anyName = "*"
+const (
+	// anyName stands for notices that the kernel has had no room for.
+	anyName = "*"
+	// maxWritten bounds the watches of single files, since a user has only so many.
+	maxWritten = 1024
+)
 
 func openNotices(dir Dir) (*notices, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
@@ -51,15 +55,15 @@ func openNotices(dir Dir) (*notices, error) {
 func (n *notices) watchAll(fd int) error {
 	dirs, _ := n.dir.RelationDirs()
 	for _, dir := range append(dirs, "base", commitDir, "pg_multixact", offsetsDir, membersDir, "pg_subtrans") {
-		if err := n.watch(fd, dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := n.watch(fd, dir, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (n *notices) watch(fd int, dir string) error {
-	events := uint32(unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVE_SELF | unix.IN_ATTRIB)
+func (n *notices) watch(fd int, dir string, events uint32) error {
+	events |= unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVE_SELF | unix.IN_ATTRIB | unix.IN_MASK_ADD
 	if dir == "base" {
 		events |= unix.IN_CREATE
 	}
@@ -72,18 +76,28 @@ func (n *notices) watch(fd int, dir string) error {
 	})
 }
 
-// watchWrites must not run beside a reader.
+// watchWrites must not run beside a reader. A file that gets no watch of its own shares its directory's, which then tells of every write there.
 func (n *notices) watchWrites(name string) (err error) {
 	failure := n.raw.Control(func(fd uintptr) {
-		err = n.dir.WithDescriptor(func(root int) error {
-			watch, err := unix.InotifyAddWatch(int(fd), fmt.Sprint("/proc/self/fd/", root, "/", n.dir.path(name)), unix.IN_MODIFY)
-			if err == nil {
-				n.written[int32(watch)] = name
-			}
-			return err
-		})
+		if len(n.written) >= maxWritten || n.watchFile(int(fd), name) != nil {
+			err = n.watch(int(fd), path.Dir(name), unix.IN_MODIFY)
+		}
 	})
 	return errors.Join(failure, err)
+}
+
+// watchFile passes over a file that has gone.
+func (n *notices) watchFile(fd int, name string) error {
+	return n.dir.WithDescriptor(func(root int) error {
+		watch, err := unix.InotifyAddWatch(fd, fmt.Sprint("/proc/self/fd/", root, "/", n.dir.path(name)), unix.IN_MODIFY)
+		if errors.Is(err, fs.ErrNotExist) {
+			n.onWrite(name, true)
+			return nil
+		} else if err == nil {
+			n.written[int32(watch)] = name
+		}
+		return err
+	})
 }
 
 func (n *notices) takeWrite(watch int32, events uint32) {
@@ -129,13 +143,17 @@ func (n *notices) take(fd int, name string, events uint32, visit func(string)) {
 	switch {
 	case events&unix.IN_Q_OVERFLOW != 0:
 		_ = n.watchAll(fd)
+		n.onWrite(anyName, false)
 		visit(anyName)
+	case events&unix.IN_MODIFY != 0:
+		n.onWrite(name, false)
 	case events&unix.IN_CREATE != 0:
-		_ = n.watch(fd, name) // a new database's, which may have gone again
+		_ = n.watch(fd, name, 0) // a new database's, which may have gone again
 	case events&unix.IN_IGNORED != 0:
 		maps.DeleteFunc(n.watched, func(_ int32, dir string) bool { return dir == name })
 	case events&unix.IN_ATTRIB != 0 && n.isOpenable(name):
 	case events&unix.IN_ISDIR == 0 || events&unix.IN_DELETE == 0: // a directory's files have gone before it
+		n.onWrite(name, events&unix.IN_DELETE != 0)
 		visit(name)
 	}
 }
