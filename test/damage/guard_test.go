@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -87,7 +89,18 @@ func TestStatusSaysWhoIsGuarded(t *testing.T) {
 		started <- err
 	}()
 	testcluster.Check(t, <-started)
-	c.Heal(t)
+	defer func() {
+		testcluster.Check(t, c.Stop("shard-0-c"))
+		c.Heal(t)
+	}()
+	testcluster.Eventually(t, "two members that serve, and one that refuses to", func() bool {
+		return !slices.ContainsFunc(c.Status(t.Context()).Nodes, func(n health.Node) bool {
+			if n.Name == "shard-0-c" {
+				return n.Member == nil || n.Healthy || n.PostgresPID != 0 || !strings.Contains(n.Problem, "--no-page-guard")
+			}
+			return !n.Healthy
+		})
+	})
 
 	var output strings.Builder
 	report := c.Status(t.Context())

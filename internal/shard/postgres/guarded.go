@@ -20,7 +20,7 @@ const (
 	GuardOn GuardState = "on"
 	// GuardOff means that the operator does not want that.
 	GuardOff GuardState = "off"
-	// GuardRefused means that this machine does not allow it.
+	// GuardRefused means that this machine does not allow it, so the member does not serve.
 	GuardRefused GuardState = "refused"
 )
 
@@ -43,15 +43,18 @@ func (s *soundness) Stops(pid int) guard.Stops {
 	return guard.Stops{}
 }
 
-func (s *soundness) noteGuardRefusal(err error) {
-	s.guardRefusal.Store(new(err.Error()))
-	slog.Warn("PostgreSQL runs without the page guard, so a damaged page may be used before it is found", "reason", err)
+func (s *soundness) noteGuardRefusal(err error) { s.guardRefusal.Store(new(err.Error())) }
+
+func unguardedError(reason string) error {
+	return fmt.Errorf("%w without the page guard (%s): to run it unguarded, start it with --no-page-guard", ErrUnusable, reason)
 }
 
 // startGuarded starts the postmaster. The goroutine must never unlock its thread.
 func (s *soundness) startGuarded(p *process, cmd *exec.Cmd) (err error) {
-	if state, _ := s.Guard(); state != GuardOn {
+	if state, reason := s.Guard(); state == GuardOff {
 		return cmd.Start()
+	} else if state == GuardRefused {
+		return unguardedError(reason)
 	}
 	p.guard, err = guard.Start(guard.Config{
 		Bounds: p.tracker, Quick: p.tracker.Quick(), Covers: bounds.Covers, DataDir: dataDir, Alone: !s.Replicated, AsOwner: s.asOwner, Pulse: alarm.Pulse,
@@ -59,7 +62,7 @@ func (s *soundness) startGuarded(p *process, cmd *exec.Cmd) (err error) {
 	})
 	if errors.Is(err, guard.ErrRefused) {
 		s.noteGuardRefusal(err)
-		return cmd.Start()
+		return unguardedError(err.Error())
 	} else if err != nil {
 		return err
 	}
@@ -94,6 +97,8 @@ func (p *process) exitReason() error {
 		return p.log.exitReason()
 	case errors.As(*failure, new(guard.Damage)), errors.As(*failure, new(guard.Unreadable)):
 		return fmt.Errorf("%w: %w", ErrDamaged, *failure)
+	case errors.Is(*failure, guard.ErrRefused):
+		return unguardedError((*failure).Error())
 	default:
 		return fmt.Errorf("the page guard has stopped PostgreSQL: %w", *failure)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
 )
 
-// ErrUnusable is wrapped by the errors of a member whose programs failed their proof.
+// ErrUnusable is wrapped by the errors of a member whose programs failed their proof, or whose page guard is refused.
 var ErrUnusable = errors.New("this member cannot serve")
 
 // stamp changes when the server's program is replaced. It is zero while there is none.
