@@ -12,6 +12,8 @@ import (
 
 var started = time.Now()
 
+const starved = "descriptors or disk space have run out"
+
 // restartIfStarved takes the error with which a node would exit. Libraries flatten that, or blame something else.
 // isMeta has a full disk count too, which other nodes sit out by themselves.
 func restartIfStarved(ctx context.Context, err error, isMeta bool) {
@@ -25,7 +27,7 @@ func restartIfStarved(ctx context.Context, err error, isMeta bool) {
 	slog.Warn("cannot run", "error", err)
 	select {
 	case <-time.After(time.Second): // the shortage may be the machine's, or the limit too low for good
-		restartUnless(ctx)
+		restartUnless(ctx, starved)
 	case <-ctx.Done():
 	}
 }
@@ -45,13 +47,13 @@ func canOpenFiles() bool {
 // restart replaces this process by a new run of the same command, as soon as that could open its files. It returns only if that fails.
 func restart() {
 	time.Sleep(time.Until(started.Add(time.Second))) // a full disk may end every run at once
-	restartUnless(context.Background())
+	restartUnless(context.Background(), starved)
 }
 
 // restartUnless also returns if ctx ends.
-func restartUnless(ctx context.Context) {
+func restartUnless(ctx context.Context, reason string) {
 	const enough = 64
-	slog.Warn("starting again, since descriptors or disk space have run out")
+	slog.Warn("starting again, since " + reason)
 	for limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil && limit.Cur < enough; {
 		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
 			return

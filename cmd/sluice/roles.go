@@ -17,6 +17,7 @@ import (
 	"github.com/sluicedb/sluice/internal/datadir"
 	"github.com/sluicedb/sluice/internal/gateway"
 	"github.com/sluicedb/sluice/internal/meta"
+	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
@@ -143,7 +144,11 @@ you need. On SIGTERM a gateway takes no new clients and lets open transactions f
 		}); err != nil {
 			return err
 		}
-		return gateway.Run(ctx, c)
+		err := gateway.Run(ctx, c)
+		if errors.Is(err, topology.ErrForgotten) {
+			restartUnless(ctx, err.Error())
+		}
+		return err
 	})
 	cmd.Flag("data-dir").Usage = "the `directory` for results that spill to disk (default: the temporary directory)"
 	cmd.Flags().AddFlagSet(gatewayTuning(&c))

@@ -93,8 +93,18 @@ func checkReady(clock *oracle.Client, cluster *shards.Cluster) error {
 }
 
 // Run serves clients until ctx ends, then drains: it closes idle sessions at
-// once and the others when their transactions end.
+// once and the others when their transactions end. After topology.ErrForgotten the process must start again.
 func Run(ctx context.Context, cfg Config) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	err := run(ctx, cfg, stop)
+	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrForgotten) {
+		return cause
+	}
+	return err
+}
+
+func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 	var check atomic.Pointer[func() error]
 	check.Store(new(func() error { return errors.New(login.ErrStarting.Message) }))
 	gate, err := login.NewGate(login.Config{
@@ -133,8 +143,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	nodes := topology.NewClient(cfg.MetaAddrs, dialer)
 	clock := oracle.NewClient(cfg.MetaAddrs, dialer).FollowMoves(nodes.Metas)
-	background.Go(func() { _ = nodes.Run(links) }) // both return only nil
-	background.Go(func() { _ = clock.Run(links) })
+	background.Go(func() { stop(nodes.Run(links)) })
+	background.Go(func() { _ = clock.Run(links) }) // it returns only nil
 	cores.TakeSeats()
 	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { stall.Watch(links, stall.Subject{Work: committed}) })

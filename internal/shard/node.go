@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	var afresh time.Time
 	for {
 		switch err := run(ctx, config, newPrimary); {
-		case errors.Is(err, errVoid), errors.Is(err, errRestoreBegun):
+		case errors.Is(err, errVoid), errors.Is(err, errRestoreBegun), errors.Is(err, topology.ErrForgotten):
 			slog.Info("starting afresh", "reason", err)
 			afresh = time.Now()
 		case errors.Is(err, syscall.EADDRINUSE) && time.Since(afresh) < portPatience && rest(ctx, alarm.Period):

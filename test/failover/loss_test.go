@@ -2,6 +2,7 @@ package failover
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -112,12 +113,35 @@ func TestClusterWaitsWhenTheMetaNodesHaveLostTheirRecords(t *testing.T) {
 	c.Session(t, 0).Want("100", "SELECT count(*) FROM kept")
 }
 
+func TestRunningNodesNoticeThatTheMetaNodesHaveLostTheirRecords(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 3, Gateways: 1})
+	c.Session(t, 0).Run("CREATE TABLE kept AS SELECT 1 AS id")
+	metas := []string{"meta-a", "meta-b", "meta-c"}
+	testcluster.Check(t, c.Kill(metas...))
+	for _, name := range metas {
+		testcluster.Check(t, errors.Join(os.RemoveAll(c.NodeDir(name)), c.Start(name)))
+	}
+	testcluster.Eventually(t, "three members that wait", func() bool {
+		return len(slices.DeleteFunc(c.Status(t.Context()).Nodes, func(n health.Node) bool { return n.Member == nil || n.Loss == nil })) == 3
+	})
+	awaitWait(t, c, 0, "lost their records", "meta")
+	acceptLoss(t, c, "meta")
+	// Nobody starts a node.
+	testcluster.Eventually(t, "healthy nodes", func() bool {
+		return !slices.ContainsFunc(c.Status(t.Context()).Nodes, func(n health.Node) bool { return !n.Healthy })
+	})
+	session := c.Session(t, 0)
+	session.Run("INSERT INTO kept VALUES (2)")
+	session.Want("3", "SELECT sum(id) FROM kept")
+}
+
 // The stored ticks stand for a cluster's age.
 func TestOldClusterTakesWritesAfterTheMetaNodesLoss(t *testing.T) {
 	const seconds = 1_000_000
 	for name, age := range map[string]string{
 		"watermark": "UPDATE sluice.retention SET watermark = %d",
 		"feed":      "UPDATE sluice.feed_head SET tick = %d * 1e6",
+		"outcome":   "INSERT INTO sluice.outcomes (session, seq, issued, attempt, tick, counter) VALUES (1, 1, 1, 1, %d * 1e6, 0)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})

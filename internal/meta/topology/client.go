@@ -50,11 +50,17 @@ func NewClient(metaAddrs []string, dialer *link.Dialer) *Client {
 	return c
 }
 
-// Run keeps the watched copy current until ctx ends, and returns nil.
+// ErrForgotten means that the meta nodes have begun anew. Terms, ticks and ids then count from zero, so all that a node knows is void.
+var ErrForgotten = errors.New("the meta nodes have lost their records")
+
+// Run keeps the watched copy current until ctx ends, and returns nil. It fails only with ErrForgotten.
 func (c *Client) Run(ctx context.Context) error {
 	for at := int(c.preferred.Load()); ctx.Err() == nil; {
 		before := c.Current()
-		if addrs := c.Metas(); c.watch(ctx, addrs[at%len(addrs)]) != nil {
+		addrs := c.Metas()
+		if err := c.watch(ctx, addrs[at%len(addrs)]); errors.Is(err, ErrForgotten) {
+			return err
+		} else if err != nil {
 			at++
 			time.Sleep(retryDelay)
 		} else if now := c.Current(); now != before {
@@ -92,6 +98,9 @@ func (c *Client) watch(ctx context.Context, addr string) error {
 	var news reply[changes]
 	if err := c.dialer.Call(ctx, addr, callWatch, old.Revision, &news); err != nil {
 		return err
+	}
+	if old.Revision != 0 && news.Value.Cluster.Tag != old.Cluster.Tag {
+		return ErrForgotten
 	}
 	c.addrs.Store(&news.Value.Metas)
 	if news.Value.Revision > old.Revision {

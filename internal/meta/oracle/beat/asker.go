@@ -128,7 +128,8 @@ func (a *Asker) Hear(now time.Duration, answer *Answer) bool {
 	if answer.Serial > a.begun {
 		return false
 	}
-	if h := &a.holder; answer.Epoch > h.Epoch || answer.Epoch == h.Epoch && answer.Beat.Tick > h.Beat.Tick && answer.Serial >= h.Serial {
+	// Meta nodes that have lost their records can reach a higher epoch with lower ticks.
+	if h := &a.holder; answer.Beat.Tick > h.Beat.Tick && (answer.Epoch > h.Epoch || answer.Epoch == h.Epoch && answer.Serial >= h.Serial) {
 		*h = *answer
 	}
 	a.answers = append(slices.DeleteFunc(a.answers, func(old Answer) bool { return old.Node == answer.Node }), *answer)

@@ -111,3 +111,16 @@ func TestQuestionsSayStartsUntilTheStartHasItsTick(t *testing.T) {
 		}
 	}
 }
+
+func TestNoEpochTakesTheTicksBack(t *testing.T) {
+	var a Asker
+	beat := func(epoch, tick uint64) bool {
+		serial := a.Want(false)
+		now := time.Duration(serial) * time.Second
+		a.Poll(now, 0)
+		return a.Hear(now, &Answer{Serial: serial, Node: "a", Members: "a", Informed: true, Epoch: epoch, Beat: timestamp.Beat{Tick: tick}})
+	}
+	if got := []bool{beat(1, 100), beat(2, 99), beat(2, 101)}; !slices.Equal(got, []bool{true, false, true}) {
+		t.Errorf("the beats were confirmed so: %v", got)
+	}
+}
