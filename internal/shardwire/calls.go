@@ -35,6 +35,8 @@ type Resolve struct {
 	Clock timestamp.Timestamp
 	// Force aborts the attempt, and earlier ones, unless it is committing. The answer is never Undecided.
 	Force bool
+	// AfterLoss is set by a participant that has gone on from an old disk. Its branch may have outlived the outcome, and is then Aborted.
+	AfterLoss bool `json:",omitempty"`
 }
 
 // MethodPassOn is the one call that a gateway answers, on the links that it has dialled. It takes a PassOn, and gives the Resolution.
