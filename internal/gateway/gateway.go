@@ -169,6 +169,8 @@ func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 		}
 	}
 
+	go mendLosses(ctx, nodes, ddl.NewRunner(txns), clock) // not waited for, since nothing interrupts its transaction
+
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{
 		Gate: gate, Shards: cluster, Oracle: clock, Schema: schema.New(cluster), Budget: budget, Txns: txns,

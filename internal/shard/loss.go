@@ -31,17 +31,24 @@ func AcceptLoss(ctx context.Context, dialer *link.Dialer, addr, accept string) e
 	return dialer.Call(ctx, addr, methodAcceptLoss, accept, &struct{}{})
 }
 
-func (n *node) acceptLoss(_ context.Context, accept string) (none struct{}, err error) {
+func (n *node) acceptLoss(ctx context.Context, accept string) (none struct{}, err error) {
 	status, _ := n.current()
 	loss := n.describeLoss(status.Loss)
 	if loss == nil || accept == "" || accept != loss.Accept {
 		return none, errors.New("that is not what the shard waits for")
 	}
 	slog.Warn("the operator has accepted a loss", "reason", loss.Reason, "accepted", accept, "position", status.Loss.At.String())
-	if n.forgotten.Swap(nil) == nil {
+	if n.forgotten.Swap(nil) != nil {
+		return none, nil
+	}
+	_, err = n.update(ctx, n.record(), func(shard *topology.Shard) error {
+		shard.Losses.Accepted++
+		return nil
+	})
+	if err == nil {
 		n.handle(election.AcceptLoss(status.Loss))
 	}
-	return none, nil
+	return none, err
 }
 
 // describeLoss returns nil unless this node keeps its shard waiting.

@@ -3,6 +3,7 @@ package failover
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -11,8 +12,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
+	"github.com/sluicedb/sluice/internal/txid"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -74,6 +77,76 @@ func TestTwoBadDisksWaitForTheOperator(t *testing.T) {
 			cluster.Session(t, 0).Want("0", "SELECT count(*) FROM last")
 		})
 	}
+}
+
+// loseCommits has a shard go on from a member that was away for some work.
+func loseCommits(t *testing.T, c *testcluster.Cluster, shard int, work func()) {
+	t.Helper()
+	primary := c.Primary(t, shard)
+	var standbys []string
+	for _, n := range c.Status(t.Context()).Nodes {
+		if n.Member != nil && n.Shard == shard && !n.Primary {
+			standbys = append(standbys, n.Name)
+		}
+	}
+	direct := testcluster.Dial(t, c.SocketDSN(primary))
+	end := direct.Run("SELECT pg_current_wal_flush_lsn()")
+	testcluster.Eventually(t, "standbys that have all WAL", func() bool {
+		return direct.Run("SELECT bool_and(restart_lsn >= '%s') FROM pg_replication_slots WHERE active", end) == "t"
+	})
+	testcluster.Check(t, c.Kill(standbys[0]))
+	work()
+	testcluster.Check(t, c.Kill(primary.Name, standbys[1]))
+	testcluster.Check(t, errors.Join(os.RemoveAll(c.NodeDir(primary.Name)), os.RemoveAll(c.NodeDir(standbys[1]))))
+	_, _ = command(t, c, "up") // which says that it waits
+	acceptLoss(t, c, standbys[0])
+	c.Heal(t)
+}
+
+func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
+	for shard := range 2 {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+			c.Heal(t)
+			s := c.Session(t, 0)
+			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT generate_series(1, 20)",
+				"CREATE TABLE scratch (id int)", "CREATE TABLE widened (id int)", "CREATE PUBLICATION p FOR TABLE kept", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+			loseCommits(t, c, shard, func() { s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int") })
+
+			s.Run("SET sluice.retry_timeout = '60s'")
+			s.Want("20", "SELECT count(*) FROM kept")
+			s.Want("lost", "SELECT wal_status FROM pg_replication_slots")
+			s.RunEach("DROP TABLE widened", "ALTER TABLE kept ADD note text", "INSERT INTO kept SELECT generate_series(21, 40), 'new'")
+			s.Want("20", "SELECT count(note) FROM kept")
+			log, err := os.ReadFile(c.LogFile("gateway-0"))
+			if testcluster.Check(t, err); !strings.Contains(string(log), "objects=public.widened") {
+				t.Errorf("the gateway has not named the table that differs:\n%s", log)
+			}
+		})
+	}
+}
+
+func TestAcceptedMemberEndsABranchWhoseOutcomeHasExpired(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	c.Heal(t)
+	gid := commit.GID{Attempt: txid.Attempt{ID: txid.ID{Key: txid.Key{Session: 1, Seq: 1}, Issued: 1}, N: 1}, HomeTerm: 1}
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("UPDATE sluice.retention SET purged = 2")
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION '%s'", gid)
+	loseCommits(t, c, 1, func() {})
+	direct := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1)))
+	testcluster.Eventually(t, "no prepared transaction", func() bool { return direct.Run("SELECT count(*) FROM pg_prepared_xacts") == "0" })
+}
+
+func TestWhatAnAcceptedLossOnShardZeroLeaves(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE numbered (key int, id serial)", "SELECT create_distributed_table('numbered', 'key')")
+	loseCommits(t, c, 0, func() { s.RunEach("INSERT INTO numbered SELECT generate_series(1, 100)", "CREATE TABLE late (id int)") })
+	s.Run("SET sluice.retry_timeout = '60s'")
+	testcluster.KnownBug(t, "accepted-loss-sets-sequences-back", s.Run("SELECT nextval('numbered_id_seq') < (SELECT max(id) FROM numbered)") == "t")
+	_, err := c.Connect(t, 0).Exec(t.Context(), "CREATE TABLE late (id int)")
+	testcluster.KnownBug(t, "lost-ddl-leaves-shards-different", err != nil)
 }
 
 func TestClusterWaitsWhenTheMetaNodesHaveLostTheirRecords(t *testing.T) {

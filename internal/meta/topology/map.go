@@ -44,9 +44,19 @@ type Shard struct {
 	Origin    Origin    `json:"origin,omitzero"`
 	Archiving Archiving `json:"archiving,omitzero"`
 	Restore   Restore   `json:"restore,omitzero"`
+	Losses    Losses    `json:"losses,omitzero"`
 	// Revision identifies this version of the record, for Swap.
 	Revision int64 `json:"revision,omitempty"`
 }
+
+// Losses counts the times that an operator has let a shard go on without some commits, and those that a gateway has made up for.
+type Losses struct {
+	Accepted uint64 `json:"accepted"`
+	Mended   uint64 `json:"mended"`
+}
+
+// Unmended reports whether the shard may be out of step with the others.
+func (l Losses) Unmended() bool { return l.Mended < l.Accepted }
 
 // Archiving is what a shard's primary last knew of its archive.
 type Archiving struct {

@@ -80,6 +80,7 @@ func (t *term) finishAsDecided(gid commit.GID) error {
 // askHome puts a question to a shard's primary. Two that have yet to serve may each be waiting
 // for the other's answers, and the topology names neither. So one of those asks every member.
 func (t *term) askHome(home int, q shardwire.Resolve) (r shardwire.Resolution, err error) {
+	q.AfterLoss = t.losses().Accepted > 0
 	records := t.config.Topology
 	_, _, serves := records.Primary(t.config.Shard)
 	if _, _, named := records.Primary(home); named || serves {

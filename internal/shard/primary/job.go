@@ -110,7 +110,7 @@ func (b *branch) work() {
 
 func (b *branch) readOutcome() {
 	crashpoint.Reach("home-resolving")
-	row, err := b.t.outcomes.Read(b.Question.Attempt.ID)
+	row, err := b.t.findOutcome(b.Question)
 	if b.Result.Outcome = row; err != nil {
 		b.Result.Failure = classify(err)
 	}
