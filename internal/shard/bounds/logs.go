@@ -21,7 +21,11 @@ func (k kind) locate(page uint32) (_ File, first int) {
 	return File{kind: k, segment: page / logPages}, int(page%logPages) * k.stride()
 }
 
-type multiXact struct{ id, offset, members uint32 }
+type multiXact struct {
+	id, offset uint32
+	// members have the transaction below the status.
+	members []uint64
+}
 
 func createdBy(r *wal.Record) (m multiXact, ok bool) {
 	const create, memberSize = 0x20, 8
@@ -29,14 +33,22 @@ func createdBy(r *wal.Record) (m multiXact, ok bool) {
 		return m, false
 	}
 	w := wal.Words(r.Data)
-	m = multiXact{w.Next(), w.Next(), w.Next()}
-	return m, m.offset != 0 && int(m.members) <= len(w)/memberSize
+	m.id, m.offset = w.Next(), w.Next()
+	count := int(w.Next())
+	if m.offset == 0 || count > len(w)/memberSize {
+		return m, false
+	}
+	m.members = make([]uint64, count)
+	for i := range m.members {
+		m.members[i] = uint64(w.Next()) | uint64(w.Next())<<32
+	}
+	return m, true
 }
 
-func (m multiXact) eachEntry(visit func(k kind, entry uint32)) {
-	visit(multiOffsets, m.id)
-	for i := range m.members {
-		visit(multiMembers, m.offset+i)
+func (m multiXact) eachEntry(visit func(k kind, entry uint32, value uint64)) {
+	visit(multiOffsets, m.id, uint64(m.offset))
+	for i, member := range m.members {
+		visit(multiMembers, m.offset+uint32(i), member)
 	}
 }
 
@@ -52,6 +64,7 @@ func (s *Set) waive(k kind, entry uint32) {
 	file, first := k.locate(entry / k.entries())
 	if t, bit := s.tables[file], int(entry%k.entries()); t != nil {
 		s.put(t, first+pageWords+bit/64, t.word(first+pageWords+bit/64)&^(1<<(bit%64)))
+		delete(t.recent, first/k.stride())
 		if k != commitLog && bit < sealedEntries(t.word(first+1)) {
 			s.put(t, first+1, 0)
 		}
@@ -61,7 +74,10 @@ func (s *Set) waive(k kind, entry uint32) {
 func (s *Set) noteEntries(r *wal.Record, replayed bool) {
 	require := func(k kind, entry uint32) { s.require(k, entry, r) }
 	if m, ok := s.creating[r.Xid]; ok {
-		m.eachEntry(require)
+		m.eachEntry(func(k kind, entry uint32, value uint64) {
+			require(k, entry)
+			s.noteValue(k, entry, value)
+		})
 		delete(s.creating, r.Xid)
 	}
 	if m, ok := createdBy(r); ok && r.Xid != 0 { // vacuum's are left to Learn
@@ -104,7 +120,7 @@ func (s *Set) noteChildren(r *wal.Record) {
 
 func (s *Set) foreseeEntries(r *wal.Record) {
 	if m, ok := createdBy(r); ok {
-		m.eachEntry(s.waive)
+		m.eachEntry(func(k kind, entry uint32, _ uint64) { s.waive(k, entry) })
 	} else if r.Commits() {
 		r.Ending(s.Version).EachXid(func(xid uint32) {
 			s.waive(commitLog, xid)
@@ -147,6 +163,7 @@ func (s *Set) zero(k kind, page uint32, at wal.LSN) {
 	file, first := k.locate(page)
 	t := s.table(file)
 	s.put(t, first, uint64(at))
+	delete(t.recent, first/k.stride())
 	for i := 1; i < k.stride(); i++ {
 		s.put(t, first+i, 0)
 	}
@@ -199,7 +216,7 @@ func (s *Set) lastChange(f File, page int) wal.LSN {
 
 func (s *Set) judgeEntries(f File, page int, content []byte, redo wal.LSN) (loss *Loss) {
 	t, first, changed := s.tables[f], page*f.kind.stride()+pageWords, s.lastChange(f, page)
-	if !s.fitsSeal(f, page, content) {
+	if !s.fitsSeal(f, page, content) || !t.fitsRecent(f.kind, page, content) {
 		return &Loss{File: f, Page: page, RestsOn: changed, how: "has a wrong entry"}
 	}
 	// A checkpoint waits for the commits that were logged before it.

@@ -36,6 +36,8 @@ type table struct {
 	// unbuilt is that of IsUnbuilt, and grown the most pages that the relation has had meanwhile. Neither is saved.
 	unbuilt bool
 	grown   int
+	// recent is by page, in a log of multixacts.
+	recent map[int]*recent
 }
 
 func (t *table) markBuilt() { t.unbuilt, t.grown = false, 0 }

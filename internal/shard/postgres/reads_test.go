@@ -431,6 +431,21 @@ func TestFlippedBitInALogStopsTheNextRead(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInARecentMultiXactIsFound(t *testing.T) {
+	a := primaryWith(t, smallOptions(t))
+	a.sql("CREATE TABLE t AS SELECT 1 v")
+	a.sql("BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; UPDATE t SET v = 2; COMMIT")
+	a.sql("CHECKPOINT") // which writes the pages; the scrub waits for one more
+	for log, bit := range map[string]int{offsetsDir: 4*8 + 1, membersDir: 2*8 + 2} {
+		content := must(a.root.ReadFile(dataDir + "/" + log + "/0000"))[:pageSize]
+		check(a.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content))
+		content[bit/8] ^= 1 << (bit % 8)
+		if err := a.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content); err == nil || !strings.Contains(err.Error(), "wrong entry") {
+			t.Errorf("a read of %s gave %v", log, err)
+		}
+	}
+}
+
 // A backend remembers a map's length, and would fail for as long as it lasts.
 func TestMapThatIsCutUnderABackendIsDamage(t *testing.T) {
 	for _, fork := range []string{"_fsm", visibilityMap} {
