@@ -17,7 +17,7 @@ PostgreSQL reads a page only if it does not hold it, so it has written every cha
 
 For the logs we first thought of hashes. But the guard sees no writes, and a page's content at its write depends on timing that the WAL does not show. Next we thought of a count of commits for each page. A count cannot take a record twice, as each restart does, nor be joined with what the scrub finds. Bits can.
 
-Bits alone missed a flipped bit that turned a crashed transaction into a commit, or a multixact's update into a lock. A page of the commit log may now hold no *other* commits, once the WAL has begun it or the scrub has read it. For multixacts the scrub keeps a checksum of each page's finished entries. Taking that from the WAL would cost 9 bytes for each member.
+Bits alone missed a flipped bit that turned a crashed transaction into a commit, or a multixact's update into a lock. A page of the commit log may now hold no *other* commits, once the WAL has begun it or the scrub has read it. For multixacts the scrub keeps a checksum of each page's finished entries. Until then [a sum from the WAL](bugs/flipped-multixact-doubles-row.md) stands in for it.
 
 Not every page takes its record's position. We read each resource manager in 15 and 18.
 

@@ -83,17 +83,14 @@ func TestTwoBadDisksWaitForTheOperator(t *testing.T) {
 func loseCommits(t *testing.T, c *testcluster.Cluster, shard int, work func()) {
 	t.Helper()
 	primary := c.Primary(t, shard)
+	end := testcluster.Dial(t, c.SocketDSN(primary)).Run("SELECT pg_current_wal_flush_lsn()")
 	var standbys []string
 	for _, n := range c.Status(t.Context()).Nodes {
 		if n.Member != nil && n.Shard == shard && !n.Primary {
 			standbys = append(standbys, n.Name)
+			testcluster.Dial(t, c.SocketDSN(n)).Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s'", end)
 		}
 	}
-	direct := testcluster.Dial(t, c.SocketDSN(primary))
-	end := direct.Run("SELECT pg_current_wal_flush_lsn()")
-	testcluster.Eventually(t, "standbys that have all WAL", func() bool {
-		return direct.Run("SELECT bool_and(restart_lsn >= '%s') FROM pg_replication_slots WHERE active", end) == "t"
-	})
 	testcluster.Check(t, c.Kill(standbys[0]))
 	work()
 	testcluster.Check(t, c.Kill(primary.Name, standbys[1]))
@@ -133,8 +130,7 @@ func TestAcceptedMemberEndsABranchWhoseOutcomeHasExpired(t *testing.T) {
 	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("UPDATE sluice.retention SET purged = 2")
 	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION '%s'", gid)
 	loseCommits(t, c, 1, func() {})
-	direct := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1)))
-	testcluster.Eventually(t, "no prepared transaction", func() bool { return direct.Run("SELECT count(*) FROM pg_prepared_xacts") == "0" })
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Await("0", "SELECT count(*) FROM pg_prepared_xacts")
 }
 
 func TestWhatAnAcceptedLossOnShardZeroLeaves(t *testing.T) {
