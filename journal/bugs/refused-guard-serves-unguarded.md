@@ -10,4 +10,4 @@
 
 **Cost.** A step in the upgrade, for such machines.
 
-**Tests.** `TestStatusSaysWhoIsGuarded`, which used to expect that member to serve.
+**Tests.** `TestUpNamesTheFlagWhereTheGuardIsRefused`, and `TestStatusSaysWhoIsGuarded`, which used to expect that member to serve.

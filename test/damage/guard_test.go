@@ -3,6 +3,7 @@ package damage_test
 import (
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -115,4 +116,29 @@ func TestStatusSaysWhoIsGuarded(t *testing.T) {
 			t.Errorf("the status lacks %q:\n%s", want, &output)
 		}
 	}
+}
+
+func TestUpNamesTheFlagWhereTheGuardIsRefused(t *testing.T) {
+	c := testcluster.Start(t, oneShard)
+	testcluster.Check(t, c.Down())
+	up := func(flags ...string) (output []byte, err error) {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			runtime.LockOSThread()
+			if err = refuseFilters(); err == nil {
+				output, err = exec.CommandContext(t.Context(), c.Program, append([]string{"up", "--dir", c.Dir}, flags...)...).CombinedOutput()
+			}
+		}()
+		<-done
+		return output, err
+	}
+	if output, err := up(); err == nil || !strings.Contains(string(output), "start it with --no-page-guard") {
+		t.Fatalf("up gave %v: %s", err, output)
+	}
+	testcluster.Check(t, c.Down())
+	if output, err := up("--no-page-guard"); err != nil {
+		t.Fatalf("with the flag, up gave %v: %s", err, output)
+	}
+	c.Session(t, 0).Want("1", "SELECT 1")
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/tools/health"
 )
 
@@ -211,7 +212,9 @@ func (c *Cluster) hopeless(r health.Report) error {
 			continue
 		}
 		unsound[n.Shard]++
-		if _, serves := r.Primary(n.Shard); !serves && 2*unsound[n.Shard] > c.Spec.Replicas {
+		// The other members are on the same machine, and may be waiting for this one before they try.
+		isHopeless := 2*unsound[n.Shard] > c.Spec.Replicas || n.PageGuard == postgres.GuardRefused
+		if _, serves := r.Primary(n.Shard); !serves && isHopeless {
 			return fmt.Errorf("%s: %s (see %s)", n.Name, n.Problem, c.LogFile(n.Name))
 		}
 	}
