@@ -20,9 +20,9 @@ const (
 )
 
 // askAboutPage returns the answers that other members give within a second.
-func (n *node) askAboutPage(q damage.PageQuestion) []wal.LSN {
+func (n *node) askAboutPage(q damage.PageQuestion) (answers []wal.LSN, asked bool) {
 	if status, _ := n.current(); status == (election.Status{}) {
-		return nil
+		return nil, false
 	}
 	others := slices.DeleteFunc(n.members(), func(i int) bool { return i == n.id.Index || int64(alarm.Now()) < n.pagePausedUntil[i].Load() })
 	return slices.Collect(maps.Values(askEach(n.ctx, others, func(ctx context.Context, i int) (at wal.LSN, err error) {
@@ -30,7 +30,7 @@ func (n *node) askAboutPage(q damage.PageQuestion) []wal.LSN {
 			n.pagePausedUntil[i].Store(int64(alarm.Now() + pagePause))
 		}
 		return at, err
-	})))
+	}))), true
 }
 
 func (n *node) answerPage(ctx context.Context, q damage.PageQuestion) (wal.LSN, error) {

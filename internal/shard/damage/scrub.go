@@ -298,7 +298,7 @@ func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, 
 			continue
 		}
 		if c.isCompared && name.HasLength() && page.IsZeros() {
-			c.isCompared = c.tracker.askOthers(name, first+i)
+			c.isCompared, _ = c.tracker.askOthers(name, first+i)
 		}
 		if pages[i] = page; !name.IsLog() && page.HasPosition() && page.Position() < checkpoint.Redo && !page.IsAllVisible() {
 			unmarked |= 1 << i

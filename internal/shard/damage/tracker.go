@@ -35,8 +35,8 @@ type Options struct {
 	CheckUp      func(context.Context) (missing string, _ error)
 	// Throttle, if set, holds back a scrub that somebody waits for.
 	Throttle *throttle.Throttle
-	// AskOthers, if set, returns the answers of those other members that give one soon.
-	AskOthers func(PageQuestion) []wal.LSN
+	// AskOthers, if set, returns the answers of those other members that give one soon. There are none to ask during a restore.
+	AskOthers func(PageQuestion) (answers []wal.LSN, asked bool)
 }
 
 // Tracker lasts for one run of PostgreSQL. Its methods are safe for concurrent use.

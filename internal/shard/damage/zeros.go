@@ -88,8 +88,8 @@ func (t *Tracker) becomeSure() {
 }
 
 // askOthers gives a page of zeros a bound, if another member has it written. Only one disk
-// is bad, so a second member with zeros settles that it is not. It reports whether any has answered.
-func (t *Tracker) askOthers(file bounds.File, page int) (answered bool) {
+// is bad, so a second member with zeros settles that it is not. It reports whether any has answered, and whether any could have.
+func (t *Tracker) askOthers(file bounds.File, page int) (answered, asked bool) {
 	q, isTracked, lacks := PageQuestion{File: file.String(), Page: page}, false, false
 	t.withSet(func() {
 		history := &t.log.History
@@ -98,16 +98,16 @@ func (t *Tracker) askOthers(file bounds.File, page int) (answered bool) {
 		q.Since.System, q.Since.Timeline = history.System, history.TimelineAt(q.Since.LSN-1)
 	})
 	if !lacks {
-		return isTracked
+		return isTracked, false
 	}
-	answers := t.options.AskOthers(q)
+	answers, asked := t.options.AskOthers(q)
 	if len(answers) == 0 {
-		return false
+		return false, asked
 	}
 	if earliest := slices.Min(answers); earliest != 0 {
 		t.withSet(func() { t.set.LearnFromOther(file, page, earliest, q.Since.LSN, t.control.Redo) })
 	}
-	return true
+	return true, true
 }
 
 // judgeZeros takes a page of zeros that has passed the bounds as PostgreSQL reads it.
@@ -126,13 +126,14 @@ func (t *Tracker) judgeZeros(file bounds.File, page int, content []byte) error {
 	if isUnbuilt || !t.unsure.Load() {
 		return nil
 	}
-	if t.askOthers(file, page) {
+	answered, asked := t.askOthers(file, page)
+	if answered {
 		return t.judge(t.testRead(file, page, content))
 	}
 	// A standby goes on, since after a stop of all members each would wait for the others' replay.
 	var err error
 	t.withSet(func() {
-		if t.leads {
+		if asked && t.leads {
 			err = errUnanswered
 		}
 	})

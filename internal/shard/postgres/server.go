@@ -108,7 +108,7 @@ type Options struct {
 	// Throttle, if set, makes copies and backups give way to clients.
 	Throttle *throttle.Throttle
 	// AskOthers, if set, puts a question to the other members' AnswerPage.
-	AskOthers func(damage.PageQuestion) []wal.LSN
+	AskOthers func(damage.PageQuestion) (answers []wal.LSN, asked bool)
 }
 
 // Server is one PostgreSQL and its files.

@@ -74,13 +74,13 @@ func TestMemberWithoutBoundsAsksAboutItsZeros(t *testing.T) {
 			t.Parallel()
 			var asked atomic.Pointer[member]
 			o := smallOptions(t)
-			o.AskOthers = func(q damage.PageQuestion) []wal.LSN {
+			o.AskOthers = func(q damage.PageQuestion) ([]wal.LSN, bool) {
 				if other := asked.Load(); other != nil {
 					if at, err := other.AnswerPage(t.Context(), q); err == nil {
-						return append([]wal.LSN{at}, c.others...)
+						return append([]wal.LSN{at}, c.others...), true
 					}
 				}
-				return nil
+				return nil, true
 			}
 			a, b := pair(t, smallOptions(t), o)
 			a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
@@ -123,7 +123,7 @@ func TestPrimaryWithoutBoundsWaitsForAnAnswerAboutZeros(t *testing.T) {
 	var answer atomic.Pointer[[]wal.LSN]
 	answer.Store(new([]wal.LSN))
 	o := smallOptions(t)
-	o.AskOthers = func(damage.PageQuestion) []wal.LSN { return *answer.Load() }
+	o.AskOthers = func(damage.PageQuestion) ([]wal.LSN, bool) { return *answer.Load(), true }
 	a := primaryWith(t, o)
 	a.sql("CREATE TABLE t AS SELECT generate_series(1, 3000) v")
 	a.checkpoint()
