@@ -108,16 +108,17 @@ func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
 			s := c.Session(t, 0)
 			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT generate_series(1, 20)",
 				"CREATE TABLE scratch (id int)", "CREATE TABLE widened (id int)", "CREATE PUBLICATION p FOR TABLE kept", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
-			loseCommits(t, c, shard, func() { s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int") })
+			loseCommits(t, c, shard, func() { s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int", "CREATE TABLE late (id int)") })
 
 			s.Run("SET sluice.retry_timeout = '60s'")
 			s.Want("20", "SELECT count(*) FROM kept")
 			s.Want("lost", "SELECT wal_status FROM pg_replication_slots")
-			s.RunEach("DROP TABLE widened", "ALTER TABLE kept ADD note text", "INSERT INTO kept SELECT generate_series(21, 40), 'new'")
+			s.RunEach("DROP TABLE IF EXISTS widened", "DROP TABLE IF EXISTS late", "CREATE TABLE late (id int)",
+				"ALTER TABLE kept ADD note text", "INSERT INTO kept SELECT generate_series(21, 40), 'new'")
 			s.Want("20", "SELECT count(note) FROM kept")
 			log, err := os.ReadFile(c.LogFile("gateway-0"))
-			if testcluster.Check(t, err); !strings.Contains(string(log), "objects=public.widened") {
-				t.Errorf("the gateway has not named the table that differs:\n%s", log)
+			if testcluster.Check(t, err); !strings.Contains(string(log), `public.late, public.widened"`) {
+				t.Errorf("the gateway has not named the tables that differ:\n%s", log)
 			}
 		})
 	}

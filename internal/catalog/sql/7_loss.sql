@@ -26,5 +26,5 @@ BEGIN
   PERFORM sluice.authorize(token);
   RETURN (SELECT string_agg(DISTINCT concat_ws('.', either ->> 'Schema', coalesce(either ->> 'Name', 'an operator or cast')), ', ')
     FROM jsonb_each(nullif(changes -> 'Changed', 'null')) FULL JOIN sluice.objects USING (key), coalesce(value, description) either
-    WHERE value - 'Storage' IS DISTINCT FROM description - 'Storage'); -- TRUNCATE changes only that
+    WHERE value - 'Storage' - 'Fingerprint' IS DISTINCT FROM description - 'Storage' - 'Fingerprint'); -- TRUNCATE changes only those
 END $$;
