@@ -108,7 +108,9 @@ func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
 			s := c.Session(t, 0)
 			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT generate_series(1, 20)",
 				"CREATE TABLE scratch (id int)", "CREATE TABLE widened (id int)", "CREATE PUBLICATION p FOR TABLE kept", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
-			loseCommits(t, c, shard, func() { s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int", "CREATE TABLE late (id int)") })
+			loseCommits(t, c, shard, func() {
+				s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int", "CREATE TABLE late (id int)")
+			})
 
 			s.Run("SET sluice.retry_timeout = '60s'")
 			s.Want("20", "SELECT count(*) FROM kept")
