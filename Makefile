@@ -13,8 +13,9 @@ build:
 	go build -o bin/sluice ./cmd/sluice
 
 demo: build
-	bin/sluice up --dir "$(DEMO_DIR)" --port $(DEMO_PORT) || { bin/sluice status --dir "$(DEMO_DIR)" | grep '^Page guard: refused' \
-		&& echo "The demo does without it." && bin/sluice down --dir "$(DEMO_DIR)" && bin/sluice up --dir "$(DEMO_DIR)" --no-page-guard; }
+	@said=$$(bin/sluice up --dir "$(DEMO_DIR)" --port $(DEMO_PORT) 2>&1); status=$$?; echo "$$said"; \
+	case "$$said" in *--no-page-guard*) echo "The demo does without the page guard."; bin/sluice down --dir "$(DEMO_DIR)"; \
+		bin/sluice up --dir "$(DEMO_DIR)" --port $(DEMO_PORT) --no-page-guard;; *) exit $$status;; esac
 	@echo "Selling tickets for ten seconds, beside exports."
 	@bin/sluice bench pellbrook --dir "$(DEMO_DIR)" -q --scale 0.001 --sessions 50 --rate 1000 --duration 10s --export-rate 20000 \
 		>"$(DEMO_DIR)/demo.txt" || { cat "$(DEMO_DIR)/demo.txt"; exit 1; }
