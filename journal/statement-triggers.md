@@ -26,6 +26,20 @@ A `BEFORE` trigger acts on the shard that asks first. For an `AFTER` trigger eac
 
 It is two round trips for each shard. These triggers give a table no cues for its rows.
 
+These are medians in milliseconds, from two alternating runs on two shards and three cores of a crowded machine. Differences of a few milliseconds are noise there.
+
+| Statement | 0.6.0 | With the fixes that followed it |
+| --- | --- | --- |
+| An update of 1 row under a trigger with a transition table | 12, 8 | 13, 9 |
+| The same of 20,000 rows | 298, 347 | 266, 288 |
+| An insert of 1 row with a serial key, under a `BEFORE` statement trigger | 34, 16 | 20, 20 |
+| The same of 10,000 rows | 99, 121 | 124, 102 |
+| An update of 1 row whose row trigger passes `xml` in a call | 8, 6 | 9, 8 |
+| The same of 200 rows | 324, 361 | 574, 547 |
+| A `FOR UPDATE` loop that updates each of 2 rows | 12, 42 | 25, 29 |
+| The same of 200 rows | 395, 462 | 1,097, 1,009 |
+| 100 calls that each gather rows | 431, 446 | 421, 451 |
+
 ## Who is asking?
 
 The function that asks is open to all, since a trigger may run as any role. A role that forged the request used up a trigger's turn, or was handed other shards' rows.

@@ -18,6 +18,6 @@ Found by a model trying other systems' bug reports, and by another checking what
 
 A transition table's columns are known when the body is written. An answer's are known when its statement has been described, which is then rewritten (`plan.ExactRows`). A procedure's output cannot be, and is refused.
 
-**Cost.** A round trip more for a call that may pass such a value. An insert whose variables may have one, other than a trigger's own columns, is no longer posted.
+**Cost.** A round trip more for a call that may pass such a value; see [the timings](../statement-triggers.md#cost). An insert whose variables may have one, other than a trigger's own columns, is no longer posted.
 
 **Test.** `calling_exactly.sql` in `test/sql`.
