@@ -6,7 +6,7 @@ Found by a model testing clients and connectors.
 
 **Cause.** Once a table is placed, dynamic text goes to the gateway, which refuses both. Until then a shared backend ran it.
 
-**Fix.** The guard before `EXECUTE` refuses `NOTIFY`, `LISTEN` and `UNLISTEN`. For locks no text is trusted: unlocks are now told to the node as locks are, and it fails any statement that ends with more of those. That covers `COPY (SELECT ...)`, and code whose unlock is skipped. An unlock that finds nothing is refused if the session has locks of its own.
+**Fix.** The guard before `EXECUTE` refuses `NOTIFY`, `LISTEN` and `UNLISTEN`. For locks no text is trusted: unlocks are now told to the node as locks are, and it fails any statement that ends with more of those. That also covers code whose unlock is skipped. On one shard, `COPY (SELECT ...)` sent its own text and so dropped its lock too. It now runs as it does on several. An unlock that finds nothing is refused if the session has locks of its own.
 
 **Cost.** A notice for each session-level unlock, and a second look at dynamic text that has one of a few words.
 

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"io"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -22,7 +23,8 @@ func TestDynamicSQLKeepsNothingForItsSession(t *testing.T) {
 	s.Fails("0A000", "SELECT add('; SELECT pg_advisory_lock(1)')")
 	s.RunEach("ROLLBACK TO s", "SELECT add('')", "COMMIT")
 	s.Want("3", "SELECT count(*) FROM notes")
-	s.Run("SELECT pg_advisory_lock(3)")
+	_, err := s.PgConn().CopyTo(t.Context(), io.Discard, "COPY (SELECT pg_try_advisory_lock(3)) TO STDOUT")
+	testcluster.Check(t, err)
 	s.Fails("0A000", "SELECT run('SELECT pg_advisory_unlock(3)')")
 	s.Want("t", "SELECT pg_advisory_unlock(3)")
 }

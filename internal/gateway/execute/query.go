@@ -96,7 +96,8 @@ func (r *Run) addWhole(j *job, q *plan.Query, t target) {
 
 // whole returns the one shard that can run q by itself, or nil.
 func (r *Run) whole(q *plan.Query) []target {
-	if q.Whole != nil && !q.Spreads {
+	// COPY's own text lacks the calls that stand in for a session's locks.
+	if q.Whole != nil && !q.Spreads && (q.CopyOut == nil || !q.LocksForSession) {
 		if targets := r.resolve(&q.Whole.Route); len(targets) == 1 {
 			return targets
 		}
