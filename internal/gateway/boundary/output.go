@@ -111,6 +111,12 @@ func (o *Output) Reply(messages []byte) error {
 	return nil
 }
 
+// Assume makes a premise part of the next reply, whose bytes do not show it. A replay under another premise diverges.
+func (o *Output) Assume(premise []byte) {
+	made := &o.current.made
+	made.sum = crc32.Update(made.sum, castagnoli, premise)
+}
+
 // castagnoli is the checksum that processors compute without a table.
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

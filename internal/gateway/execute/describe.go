@@ -43,6 +43,12 @@ func (x *Executor) Described(env *Env, p *plan.Plan, paramTypes []uint32) *Descr
 	return nil
 }
 
+// AwaitTables is Describe for the sake of its wait for locks, whatever is known of the statement.
+func (x *Executor) AwaitTables(env *Env, p *plan.Plan, paramTypes []uint32) error {
+	_, err := x.describe(env, describedSQL(p), paramTypes)
+	return withoutPosition(err)
+}
+
 func isSampled(p *plan.Plan) bool {
 	q, ok := p.Statement.(*plan.Query)
 	return ok && q.Sampled

@@ -68,7 +68,7 @@ func (s source) copiedColumns(c *pg.CopyStmt) []string {
 }
 
 func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
-	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c), Freezes: copyOption(c, "freeze") != nil, catalog: s.catalog, path: s.path}
+	in := &CopyIn{Columns: s.copiedColumns(c), Format: copyFormat(c), Freezes: copyOption(c, "freeze") != nil, catalog: s.catalog, path: s.path, tree: c}
 	a := &analysis{source: s, effect: shardwire.Writes}
 	r := s.catalog.Relation(s.path, c.Relation.Schemaname, c.Relation.Relname)
 	if r == nil {

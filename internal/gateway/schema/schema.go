@@ -23,10 +23,16 @@ type Reader interface {
 	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
 }
 
+// migratingSQL is a further column. All DDL updates the row of the version, so that names a transaction which may still be running.
+const migratingSQL = `, (SELECT xmax <> xmin AND pg_catalog.age(xmax) <= pg_catalog.age(pg_catalog.xid(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())))
+	FROM sluice.schema_version)`
+
 // Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
 type Cache struct {
 	shards  Reader
 	current atomic.Pointer[catalog.Catalog]
+	// migrating is what the last read found of DDL that has not ended.
+	migrating atomic.Bool
 	// reading is held during a read. Reads are numbered as they start, so a caller can tell
 	// whether one that finished while it waited began after the call.
 	reading  chan struct{}
@@ -41,6 +47,9 @@ func New(shards Reader) *Cache { return &Cache{shards: shards, reading: make(cha
 
 // Current returns the cached catalog, at the cost of one atomic load. It is nil before the first Refresh.
 func (c *Cache) Current() *catalog.Catalog { return c.current.Load() }
+
+// Migrating reports whether the last Refresh has seen signs of an open transaction with DDL. It is only a hint.
+func (c *Cache) Migrating() bool { return c.migrating.Load() }
 
 // Refresh returns a catalog with all DDL that was committed before the call. It costs one small
 // read on one shard, which concurrent callers share. If nothing changed, the pointer stays the same.
@@ -75,8 +84,12 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	}
 	// The read waits for DDL whose commit has reached other shards already.
 	query := changesSince(known, shardwire.Access{}.OnlyCatalogs())
+	query.SQL += migratingSQL
 	messages, err := c.shards.ReadAny(ctx, query)
 	next, err := apply(known, messages, err)
+	if rows, _ := pgwire.Rows(messages); err == nil {
+		c.migrating.Store(string(rows[0][len(rows[0])-1]) == "t")
+	}
 	if err != nil || next == known || next.Revision() > 1 {
 		return next, err
 	}

@@ -134,6 +134,7 @@ func (s *session) describeStatement(name []byte) error {
 		return st.locate(err)
 	}
 	s.described(st).rowKnown = true
+	s.noteDescribed(st)
 	params := st.clientParams()
 	b, start := pgwire.Begin(s.work.held, 't')
 	b = binary.BigEndian.AppendUint16(b, uint16(len(params)))

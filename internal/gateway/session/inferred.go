@@ -1,10 +1,12 @@
 package session
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan"
+	"github.com/sluicedb/sluice/internal/gateway/txn"
 )
 
 // PostgreSQL infers a statement's types under the schema at its Parse, and keeps those of the parameters for good.
@@ -38,8 +40,31 @@ func (s *session) fixTypes(st *statement) error {
 	if err := s.reuse(st); err != nil {
 		return err
 	}
+	if err := s.awaitMigration(st); err != nil {
+		return err
+	}
 	st.paramsKnown, st.unsure = true, st.unsure && !s.work.confirmed
 	return nil
+}
+
+// awaitMigration has a shard describe a query while DDL is open. As in PostgreSQL, that waits if the DDL has locked its tables.
+// The cached types would be outdated by the time that the query could run.
+func (s *session) awaitMigration(st *statement) error {
+	q, ok := st.plan.Statement.(*plan.Query)
+	if !ok || len(q.Relations) == 0 || !s.work.confirmed || s.tx.private != nil || s.tx.failed || !s.server.config.Schema.Migrating() {
+		return nil
+	}
+	if err := s.prepareToAsk(); err != nil {
+		return err
+	}
+	s.startDescribing(st.text)
+	if err := s.server.executor.AwaitTables(&s.env, st.plan, st.types); !errors.Is(err, txn.ErrStaleSchema) {
+		return err
+	}
+	if err := s.catchUp(0); err != nil {
+		return err
+	}
+	return s.reuse(st)
 }
 
 // noteParsed is called for each new prepared statement. Those past the limit just stay unsure until they run.

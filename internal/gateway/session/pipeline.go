@@ -330,7 +330,10 @@ func (s *session) stepResult(st *step, messages []byte) error {
 	s.work.sending = st.portal.layout()
 	// Descriptions are not results. Being short, they come whole and first.
 	if m, rest := pgwire.Cut(messages); m != nil && (m.Type() == 'T' || m.Type() == 'G') {
-		s.work.invited = m.Type() == 'G'
+		if s.work.invited = m.Type() == 'G'; s.work.invited {
+			st.answered = true // its input can be read only once
+			s.assumeFields(st.portal.statement.plan)
+		}
 		if err := s.send(m, s.out.Reply); err != nil || len(rest) == 0 {
 			return err
 		}

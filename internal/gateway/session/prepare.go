@@ -79,6 +79,7 @@ func (s *session) deallocate(name string) error {
 		for name := range s.statements.named {
 			s.setStatement(name, nil)
 		}
+		s.lastDescribed = nil
 		return nil
 	}
 	_, err := s.findStatement([]byte(name))

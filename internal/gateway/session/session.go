@@ -112,6 +112,8 @@ type state struct {
 	// reported and reportedID are what the client's parameter statuses say.
 	reported   *settings.Values
 	reportedID txid.ID
+	// lastDescribed is the last query of one table that the client has had described.
+	lastDescribed *statement
 	// drew says that the session may have called nextval since it last discarded the values.
 	drew bool
 	// executed counts the statements that have been begun. A replay gives each its old number.

@@ -21,7 +21,7 @@ import (
 // admit is called for each statement that is about to go to the shards, with its plan current.
 func (s *session) admit(st *statement) error {
 	tx, cat := &s.tx, s.env.Catalog
-	if err := cmp.Or(s.claimID(st), s.settings.Check(), s.checkReadOnly(st.plan), s.checkFence(st.plan), s.checkEncoding(st.plan), s.checkNames(st.plan)); err != nil {
+	if err := cmp.Or(s.claimID(st), s.settings.Check(), s.checkReadOnly(st.plan), s.checkFence(st.plan), s.checkEncoding(st.plan), s.checkNames(st.plan), s.checkFields(st.plan)); err != nil {
 		return err
 	}
 	s.recordWrite(st.plan)

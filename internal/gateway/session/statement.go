@@ -328,6 +328,7 @@ func (s *session) revalidate(st *statement) error {
 	params, row, err := s.describeCurrent(&next)
 	sameParams := slices.Equal(params, st.params) || st.shape != nil || !st.paramsKnown
 	sameRow := slices.EqualFunc(columns(row), columns(st.row), sameType) || st.unsure && !st.rowKnown
+	byOthers := s.tx.private == nil && st.catalog != next.catalog || s.onlyTemporary() && st.catalog.Version != next.catalog.Version
 	switch {
 	case err != nil:
 		return err
@@ -335,15 +336,20 @@ func (s *session) revalidate(st *statement) error {
 		next.params, next.row = params, row
 		*st = next
 		return nil
-	case st.epoch == s.replay.epoch && (s.tx.private == nil && st.catalog != next.catalog || s.onlyTemporary() && st.catalog.Version != next.catalog.Version):
+	case byOthers && st.epoch == s.replay.epoch:
 		// It was parsed just now, with a catalog that was already old. A replay parses it again.
 		s.join(s.level())
 		return txn.Restart("the schema has changed")
+	case byOthers && s.madeInBlock(st): // no replay could take its description back
+		return sqlerr.Restart("the schema has changed")
 	}
 	e := sqlerr.New(sqlerr.CodeUnsupported, "cached plan must not change result type")
 	e.Routine = routineRevalidate
 	return e
 }
+
+// madeInBlock reports whether a statement was prepared in the open block. PostgreSQL would keep its tables from changing.
+func (s *session) madeInBlock(st *statement) bool { return s.tx.block && !st.made.Before(s.tx.began) }
 
 func sameType(a, b pgproto3.FieldDescription) bool {
 	return string(a.Name) == string(b.Name) && a.DataTypeOID == b.DataTypeOID && a.TypeModifier == b.TypeModifier
