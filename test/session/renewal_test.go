@@ -22,3 +22,21 @@ func TestALongIdleSessionsIDCanBeLookedUp(t *testing.T) {
 	running.Fails("40001", "commit")
 	asker.Want("0", "select count(*) from t")
 }
+
+// JDBC gives up a connection that sends a ParameterStatus while it waits for notifications.
+func TestARenewedIDComesWithTheNextAnswer(t *testing.T) {
+	dsn := restartGateway(t, "--retention=5s")
+	c, w := testcluster.Dial(t, dsn), dial(t, dsn)
+	w.send("Q listen renewals")
+	w.until("Z")
+	noted := w.id
+	c.Await("f", "select transaction_id = '%s' from sluice.sessions where pid = %d", noted, w.pid)
+	c.Run("notify renewals")
+	if w.until("A"); w.id != noted {
+		t.Errorf("an idle session was told %s", w.id)
+	}
+	w.send("Q select 1")
+	if w.until("Z"); w.id == noted {
+		t.Error("the answer has not brought the renewed id")
+	}
+}

@@ -119,16 +119,13 @@ func (s *session) attend() error {
 	case idle && s.server.draining.Load():
 		return errTerminated
 	case idle && s.server.aging(s.id):
+		// The next answer announces it, since some drivers take no ParameterStatus while idle. This is no batch, and leaves the idle timeout running.
 		s.renewID()
-		// This is no batch, and leaves the idle timeout running.
 		m.mu.Lock()
 		s.showLocked()
 		m.mu.Unlock()
-		if err := s.out.Reply(s.appendIDStatus(nil)); err != nil {
-			return err
-		}
-		s.replay.state.reportedID = s.id
-	case !idle || s.listener == nil:
+	}
+	if !idle || s.listener == nil {
 		return nil
 	}
 	err := cmp.Or(s.deliver(), s.out.Flush())

@@ -52,14 +52,10 @@ func (s *session) reportStatuses() {
 		s.reported = now
 	}
 	if s.reportedID != s.id || s.unheard {
-		w.held = s.appendIDStatus(w.held)
+		s.reportedID = s.id
+		b, start := pgwire.Begin(w.held, 'S')
+		w.held = pgwire.End(append(s.server.ids().Append(pgwire.AppendString(b, idStatus), s.id), 0), start)
 	}
-}
-
-func (s *session) appendIDStatus(b []byte) []byte {
-	s.reportedID = s.id
-	b, start := pgwire.Begin(b, 'S')
-	return pgwire.End(append(s.server.ids().Append(pgwire.AppendString(b, idStatus), s.id), 0), start)
 }
 
 // known returns a setting's value under v, unless only a backend has it.
