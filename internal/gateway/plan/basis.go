@@ -53,6 +53,11 @@ func (b *Basis) WrittenBy(cat *catalog.Catalog, p *Plan) bool {
 	return false
 }
 
+// ReadsWhatIsWritten reports whether a statement may change any table that q uses.
+func (q *Query) ReadsWhatIsWritten(cat *catalog.Catalog, p *Plan) bool {
+	return (&Basis{Tables: q.Reached, Temporary: len(cat.Temporary) > 0}).WrittenBy(cat, p)
+}
+
 func (b *Basis) writtenWith(cat *catalog.Catalog, access *shardwire.Access, reached []uint32, calls bool) bool {
 	writes := access.Writes
 	if !access.Shares() || calls {

@@ -97,22 +97,6 @@ func (s *session) startCursor(p *portal, formats pgwire.Formats) (err error) {
 	}
 }
 
-// startBound starts the queries that were bound before a statement that may write, since they must not see its work.
-func (s *session) startBound(writer *portal) error {
-	for _, p := range s.portals {
-		if q, ok := p.statement.plan.Statement.(*plan.Query); !ok || p == writer || p.started || q.Command != "SELECT" || q.Modifies {
-			continue
-		}
-		if err := s.runQueue(); err != nil {
-			return err
-		}
-		if err := s.startCursor(p, p.formats); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // admitPortal is admit, and refuses a statement that may hand one of the session's cursors to code. No backend has those.
 func (s *session) admitPortal(p *portal) error {
 	if q, ok := p.statement.plan.Statement.(*plan.Query); ok && q.TakesCursor && slices.ContainsFunc(s.portals, p.mentions) {
@@ -198,6 +182,9 @@ func (s *session) prepareFetch(cursor *portal, formats pgwire.Formats) error {
 		}
 		return s.startCursor(cursor, formats)
 	case !cursor.started:
+		if err := s.checkBound(cursor); err != nil {
+			return err
+		}
 		return s.startCursor(cursor, formats)
 	case !cursor.rows.isOpen():
 		cursor.rows = rows{pending: pgwire.AppendTag(nil, "SELECT 0")}

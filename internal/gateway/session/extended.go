@@ -168,8 +168,9 @@ func (s *session) execute(body []byte) error {
 		return p.errCannotRun()
 	case p.started:
 		return s.resume(p, limit)
-	case s.mayReadOtherwise(p):
-		return errSetAfterBind
+	}
+	if err := s.checkBound(p); err != nil {
+		return err
 	}
 	if err = s.run(p, limit, false); err != nil && p.started {
 		p.fail()

@@ -21,7 +21,6 @@ var (
 	readingSettings = []string{"datestyle", "intervalstyle", "timezone", "timezone_abbreviations", "lc_monetary"}
 	openingQuote    = regexp.MustCompile(`'|\$[^\s$]*\$`)
 
-	errSetAfterBind = sqlerr.Unsupported("Change the setting before the portal is bound.", "a setting that decides what this portal means has changed since it was bound")
 	errMoneyChanged = sqlerr.Unsupported("Prepare the statement again.", "lc_monetary has changed since this statement, which has an amount of money, was prepared")
 )
 
@@ -34,16 +33,6 @@ func (s *session) keepLiterals(st *statement) error {
 		return errMoneyChanged
 	}
 	return nil
-}
-
-// mayReadOtherwise reports whether a shard, which gets a portal only at its first Execute, may find other values or names in it than it had at Bind.
-func (s *session) mayReadOtherwise(p *portal) bool {
-	st, now := p.statement, s.settings.Current
-	if _, isQuery := st.plan.Statement.(*plan.Query); !isQuery || p.boundUnder == nil || p.boundUnder == now {
-		return false
-	}
-	hasValues := len(st.clientParams()) > 0 || openingQuote.MatchString(st.text)
-	return hasValues && !s.readAlike(p.boundUnder, now) || !s.sameSetting("search_path", p.boundUnder, now)
 }
 
 func (s *session) readAlike(a, b *settings.Values) bool {

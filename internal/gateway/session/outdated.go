@@ -47,7 +47,7 @@ func (s *session) outdated(p *portal, want int64) error {
 		p.settings = s.settings.Current
 		return s.settings.Check()
 	}
-	if q.Basis.Role && s.roleHasChanged(p) {
+	if q.Basis.Role && s.roleHasChanged(p.settings) {
 		return sqlerr.Unsupported("Declare the cursor, fetch from it and commit under one role.", "this cursor's rows were computed as another role, and may depend on it")
 	}
 	if name := s.changedSetting(q, p.settings); name != "" {
@@ -93,6 +93,9 @@ func (s *session) forgetWrites(kept int) {
 	for _, p := range s.portals {
 		if p.overwritten > kept {
 			p.overwritten = 0
+		}
+		if p.overtaken > kept {
+			p.overtaken = 0
 		}
 	}
 }

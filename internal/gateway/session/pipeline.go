@@ -115,7 +115,7 @@ func (s *session) enqueue(p *portal, limit int, describe bool) error {
 		}
 	}
 	if mayWrite(p.statement.plan) {
-		if err := s.startBound(p); err != nil {
+		if err := s.beforeWrite(p); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,8 @@ type portal struct {
 	heldOutdated error
 	// overwritten, unless zero, is the number of the transaction's first write that has outdated its rows.
 	overwritten int
+	// overtaken is the same for a write between its Bind and its start.
+	overtaken int
 	// writes and settings are the transaction's when the portal was started.
 	writes   int
 	settings *settings.Values
@@ -83,6 +85,11 @@ func (p *portal) errCannotRun() error {
 
 // read has take read from a started portal. Only a refusal that has left it in its place spares it.
 func (s *session) read(p *portal, take func() error) error {
+	if q := p.lazyQuery(); p.busy() && q != nil && q.Modifies { // it writes as it is read
+		if err := s.beforeWrite(p); err != nil {
+			return err
+		}
+	}
 	if p.busy() {
 		if err := s.pinLocks(p.statement.plan); err != nil {
 			return err

@@ -49,13 +49,13 @@ func (s *session) setRole(name string, local bool) error {
 	return nil
 }
 
-// roleHasChanged reports whether the current role is another than a portal was started with.
-func (s *session) roleHasChanged(p *portal) bool {
+// roleHasChanged reports whether the current role is another than under earlier settings.
+func (s *session) roleHasChanged(then *settings.Values) bool {
 	name := func(v *settings.Values) string {
 		if v.Role == "" {
 			return s.user
 		}
 		return nameOf(s.env.Catalog, v.RoleOID, v.Role)
 	}
-	return name(p.settings) != name(s.settings.Current)
+	return name(then) != name(s.settings.Current)
 }

@@ -24,6 +24,10 @@ func (s *session) savepoint(name string) error {
 	if err := s.needBlock("SAVEPOINT"); err != nil {
 		return err
 	}
+	// A shard's cursor would not outlast a rollback to a savepoint that came before it.
+	if err := s.startBound(nil); err != nil {
+		return err
+	}
 	s.join(s.level())
 	if err := s.txn.Savepoint(name); err != nil {
 		return err

@@ -146,6 +146,9 @@ func (s *session) produce(sql string, types []uint32, bind []byte, pass func(mes
 		if err != nil {
 			return err
 		}
+		if !s.work.running { // or its step has seen to that
+			s.overtake(st.plan, nil)
+		}
 		run := func() error {
 			s.join(s.level())
 			err := s.admit(st)
