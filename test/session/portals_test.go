@@ -75,3 +75,31 @@ func TestAnAbandonedReplayCountsTheRestOfItsBatch(t *testing.T) {
 		t.Errorf("%s follows %s", w.id, first)
 	}
 }
+
+// The replay stops at the first Parse, so it repeats none of what the client has had confirmed behind that.
+func TestAnAbandonedReplayKeepsConfirmedStatements(t *testing.T) {
+	for name, opening := range map[string][]string{
+		"in the block":     {"X begin", "X notify booths", "P - select fee()"},
+		"before its BEGIN": {"P - select fee()", "X begin", "X notify booths"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			distribute(t, "booths", "k int primary key, sold int")
+			other := connect(t, 0)
+			other.Run("insert into booths values (1, 0); create function fee() returns int return 1")
+			const sell = "update booths set sold = sold + 1 where k = 1"
+			w := dial(t, cluster.DSNs()[0])
+			first := w.id
+			w.send("P - select fee()", "P pay select 1", "S")
+			w.until("Z")
+			w.send(append(opening, "P fresh select 3", "CS pay", "P pay select 2", "S")...)
+			w.until("Z")
+			other.RunEach("drop function fee", "begin; "+sell)
+			w.send("P unheard select 4", "X select sold from booths where k = 1", "X set local application_name = sale", "X "+sell, "S")
+			other.AwaitBlocked(first)
+			other.Run("commit")
+			w.expect("E 40001", "Z E")
+			w.send("Q rollback", "B - pay", "E -", "B - fresh", "E -", "P unheard select 4", "S")
+			w.expect("C ROLLBACK", "Z I", "2", "D 2", "C SELECT 1", "2", "D 3", "C SELECT 1", "1", "Z I")
+		})
+	}
+}

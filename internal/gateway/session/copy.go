@@ -23,6 +23,7 @@ func (h host) CopyData() ([]byte, error) {
 		if err := s.out.Flush(); err != nil {
 			return nil, err
 		}
+		s.noteHeard()
 		s.copying, s.copied = true, true
 		s.monitor.poked.Store(true) // an interruption may have come already
 	}

@@ -33,6 +33,8 @@ type replay struct {
 		next     int64
 		handling byte
 	}
+	// heard is what the client has been told of the session since the checkpoint.
+	heard heard
 	locks lockHistory
 	ahead locksAhead
 	// keeping is false once the transaction is exposed.
@@ -100,6 +102,7 @@ func (s *session) restore() error {
 		r.ahead.lost++
 	}
 	s.rewindLocks()
+	s.keepHeard()
 	s.undo(0)
 	for _, p := range s.portals {
 		_ = p.rows.close() // the attempt is over
@@ -141,6 +144,7 @@ func (s *session) abandonReplay() *sqlerr.Error {
 		}
 		s.noteSkipped(m)
 	}
+	s.returnToHeard()
 	s.replay.next, s.handling = s.replay.furthest.next, s.replay.furthest.handling
 	s.work.held, s.work.emitted = s.work.held[:0], 0
 	return sqlerr.Restart("it could not be retried silently, because its statements were answered differently")

@@ -355,6 +355,7 @@ func (s *session) flush() error {
 	} else if err != nil {
 		return fatal{sqlerr.From(err)}
 	}
+	s.noteHeard()
 	s.checkpoint()
 	return nil
 }
