@@ -47,6 +47,8 @@ type Request struct {
 	HomeTerm uint64
 	// Guard, unless zero, names a transaction with SessionLocks. Commit fails with Conflict unless that has a live branch here.
 	Guard txid.Key
+	// Resent, unless zero, makes Commit write an outcome row for the id so many before the attempt's too.
+	Resent uint8
 	// ReadBack names settings, each followed by NUL, that the node reads once the branch has prepared or committed.
 	ReadBack string
 	// TableLocks has, for Prepare and Commit, the attempt's on any shard. With Release it announces strong ones, in place of statements.
@@ -228,8 +230,6 @@ const (
 	// Joint says that other Requests run beside it, or run other steps of its statement.
 	// It may then name an earlier Schema, if only other tables have changed since.
 	Joint
-	// Resent makes Commit write an outcome row for the id before the attempt's too.
-	Resent
 	// Pauses says that the rows may wait for a client that is idle. Unless its branch needs a backend anyway, it counts as Bulk does.
 	Pauses
 	// ChangesCode says, with ChangesSchema, that some function may come to do what earlier plans did not allow for.

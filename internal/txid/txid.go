@@ -91,9 +91,9 @@ type Attempt struct {
 	N uint32
 }
 
-// Previous returns the id before a's, with a number that none of its attempts has had.
-func (a Attempt) Previous() Attempt {
-	a.Seq, a.N = a.Seq-1, math.MaxInt32
+// Earlier returns the id so many before a's, with a number that none of its attempts has had.
+func (a Attempt) Earlier(ids uint8) Attempt {
+	a.Seq, a.N = a.Seq-uint64(ids), math.MaxInt32
 	return a
 }
 

@@ -2,11 +2,13 @@ package session
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -178,5 +180,41 @@ func TestAWriteThatIsCancelledWhilePreparedUsesItsID(t *testing.T) {
 		if want := testcluster.Later(noted, uses); c.ID() != want {
 			t.Errorf("%s: the next id is %s, want %s", sql, c.ID(), want)
 		}
+	}
+}
+
+// postgres.js resends behind what it has pipelined, and also after a statement has ceased to fit its table.
+func TestAPipelineResendsItsRefusedRequests(t *testing.T) {
+	const insert = "insert into payments values (1, $1) returning *"
+	for ddl, code := range map[string]string{"add memo text": "0A000", "alter ref type bigint using ref::bigint": "42804"} {
+		for migrator := range 2 {
+			t.Run(fmt.Sprint(code, "/", migrator), func(t *testing.T) {
+				distribute(t, "payments", "k int, ref text")
+				w, c := dial(t, cluster.DSNs()[0]), connect(t, migrator)
+				w.send("P pay "+insert, "DS pay", "B - pay 1", "E -", "S")
+				w.until("Z")
+				c.Run("alter table payments " + ddl)
+				noted := w.id
+				w.send("B - pay 7", "E -", "S", "B - pay 8", "E -", "S", "B - pay 9", "E -", "S", "Q insert into payments values (2)")
+				w.expect("E "+code, "Z I", "E "+code, "Z I", "E "+code, "Z I", "C INSERT 0 1", "Z I")
+				w.send("P again "+insert, "DS again", "H", "B - again 7", "E -", "S", "B - again 9", "E -", "S", "B - again 9", "E -", "S")
+				for range 3 {
+					w.until("Z")
+				}
+				for i, want := range []string{"committed", "aborted", "committed", "committed", "committed", "committed", "committed"} {
+					if got := c.Outcome(testcluster.Later(noted, i)); got != want {
+						t.Errorf("id %d reads %s, want %s", i, got, want)
+					}
+				}
+			})
+		}
+	}
+}
+
+// postgres.js prepares a statement again only if the error comes from this routine.
+func TestADiscardedStatementIsReportedAsByPostgres(t *testing.T) {
+	_, err := connect(t, 0).PgConn().ExecPrepared(t.Context(), "gone", nil, nil, nil).Close()
+	if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "26000" || e.Routine != "FetchPreparedStatement" {
+		t.Errorf("got %#v", err)
 	}
 }

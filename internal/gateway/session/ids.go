@@ -29,9 +29,11 @@ type ids struct {
 	// skipped is nil unless the batch has failed.
 	skipped *skipped
 	passed  passed
-	// resent says that the transaction repeats the statement that is in refused.
-	refused *refused
-	resent  bool
+	// refusing says that the transaction will join those that were refused, oldest first.
+	refused  []refused
+	refusing bool
+	// resent, unless zero, says how many ids ago the request was refused that the transaction repeats, or may repeat.
+	resent uint8
 	// renewed says that id has had an earlier spelling, which the client may have noted.
 	renewed bool
 	// greeted says that the greeting had an id. If not, unheard says that the client may still have none.

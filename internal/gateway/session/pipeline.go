@@ -367,7 +367,7 @@ func (s *session) failStep(st *step, cause error) {
 	s.noteRefusal(cause)
 	end := st.held
 	// PostgreSQL would have found these when it bound the portal.
-	if e := sqlerr.From(cause); e.Routine == routineRevalidate || inParameter(e) {
+	if e := sqlerr.From(cause); e.Routine == routineRevalidate || s.refusing || inParameter(e) {
 		end = st.bound
 	}
 	w.held = w.held[:max(end, w.emitted)]

@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/session/frontend"
@@ -18,6 +20,10 @@ import (
 // maxRequestBytes bounds what is kept of a request, with bindBytes for each of its Binds.
 const maxRequestBytes, bindBytes = 64 << 10, 32
 
+// A pipelining driver resends behind what it has sent meanwhile, which for postgres.js is at most 100 requests.
+// So a refusal counts for refusalLife ids. Past maxRefusedBytes, refusals keep no values.
+const refusalLife, maxRefusedBytes = 128, 4 * maxRequestBytes
+
 var errMayBeResent = sqlerr.Restart("it may repeat the one before it, whose statement had to be prepared again")
 
 // request is what a client has bound in a transaction outside a block, whether it ran, failed or was skipped.
@@ -26,6 +32,8 @@ type request struct {
 	size  int
 	// cut says that the last Bind's values, and all that followed, are unknown.
 	cut bool
+	// parsed is the last statement that it has prepared.
+	parsed *statement
 }
 
 type binding struct {
@@ -33,7 +41,7 @@ type binding struct {
 	arguments []byte
 }
 
-// refused is a request with a statement whose result type has changed, and the key of its transaction.
+// refused is a request with a statement that a change of schema has outdated, and the key of its transaction.
 type refused struct {
 	key txid.Key
 	request
@@ -50,6 +58,7 @@ func (s *session) noteBind(body []byte) {
 	if r.cut = err != nil || st == nil; r.cut {
 		return
 	}
+	st.inPassing = st.inPassing || st == r.parsed && st.named
 	if r.size += bindBytes + len(arguments); r.size > maxRequestBytes {
 		r.cut, arguments = true, nil
 	}
@@ -67,25 +76,50 @@ func (s *session) keepArguments(arguments []byte) []byte {
 // noteRefusal follows a statement's error.
 func (s *session) noteRefusal(err error) {
 	if e, ok := errors.AsType[*sqlerr.Error](err); ok && e.Routine == routineRevalidate && !s.tx.block {
-		s.refused = &refused{key: s.id.Key}
+		s.refusing = true
 	}
 }
 
-// checkResend precedes the commit at a Sync. A request that may or may not be the refused one must not commit,
+// noteMisfit follows the failure of a prepared statement's new analysis, for which postgres.js resends too.
+func (s *session) noteMisfit(st *statement, err error) {
+	if st.named && st.epoch != s.replay.epoch && !s.tx.block && strings.HasPrefix(sqlerr.From(err).Code, "42") {
+		s.refusing = true
+	}
+}
+
+// checkResend precedes the commit at a Sync. A request that may or may not be a refused one must not commit,
 // since either answer for the earlier id could be wrong.
 func (s *session) checkResend() error {
-	r := s.refused
-	if r == nil || r.key.Seq+1 != s.id.Seq {
+	if len(s.refused) == 0 || !s.spent {
 		return nil
 	}
-	match := r.compare(s.env.Catalog, &s.request)
-	if match == unsure && s.spent {
+	best := different
+	for _, r := range s.refused {
+		ago := s.id.Seq - r.key.Seq
+		if ago > refusalLife || ago > 1 && !s.request.followsRefusal(&r.request) {
+			continue
+		}
+		if match := r.compare(s.env.Catalog, &s.request); match < best {
+			best, s.resent = match, uint8(ago)
+		}
+	}
+	if best == unsure {
 		return errMayBeResent
 	}
-	if s.resent = match == same; s.resent && s.spent && s.inTxn {
-		s.txn.Resend()
+	if best == same && s.inTxn {
+		s.txn.Resend(s.resent)
 	}
 	return nil
+}
+
+// followsRefusal reports whether r has a statement of the refused request, prepared again as a pipelining driver would.
+// One that waits for each answer resends at once, or not at all.
+func (r *request) followsRefusal(earlier *request) bool {
+	if len(r.binds) == 0 || len(earlier.binds) == 0 {
+		return false
+	}
+	st := r.binds[0].statement
+	return st.inPassing && st != earlier.binds[0].statement
 }
 
 func (r *request) compare(cat *catalog.Catalog, other *request) (match likeness) {
@@ -121,14 +155,23 @@ func (b binding) values(cat *catalog.Catalog) (all []parameter) {
 	return all
 }
 
-// forgetRefusal follows a transaction. A refusal counts only if it has used up an id, and only for the next.
+// forgetRefusal follows a transaction. A refusal counts only if it has used up an id, and only for one request.
 func (s *session) forgetRefusal() {
-	switch r := s.refused; {
-	case r == nil:
-	case s.spent != (r.key == s.id.Key):
-		s.refused = nil
-	case s.spent:
-		r.request = s.request
+	if s.spent && len(s.refused) > 0 {
+		s.refused = slices.DeleteFunc(s.refused, func(r refused) bool {
+			ago := s.id.Seq - r.key.Seq
+			return ago >= refusalLife || ago == uint64(s.resent)
+		})
 	}
-	s.request, s.resent = request{}, false
+	if r := s.request; s.refusing && s.spent && (len(r.binds) > 0 || r.cut) {
+		size := r.size
+		for _, earlier := range s.refused {
+			size += earlier.size
+		}
+		if size > maxRefusedBytes && len(r.binds) > 0 {
+			r = request{binds: []binding{{statement: r.binds[0].statement}}, cut: true}
+		}
+		s.refused = append(s.refused, refused{s.id.Key, r})
+	}
+	s.request, s.refusing, s.resent = request{}, false, 0
 }

@@ -21,8 +21,8 @@ import (
 
 const (
 	codeSyntax = "42601"
-	// routineRevalidate is how drivers recognize that they should prepare a statement again.
-	routineRevalidate = "RevalidateCachedQuery"
+	// These routines are how drivers recognize that they should prepare a statement again.
+	routineRevalidate, routineFetch = "RevalidateCachedQuery", "FetchPreparedStatement"
 	// maxCatchUps bounds the wait, to some seconds, for all shards to show a change of schema.
 	maxCatchUps = 100
 )
@@ -61,6 +61,8 @@ type statement struct {
 	// paramsKnown and rowKnown say that something has been encoded or decoded by them.
 	unsure, paramsKnown, rowKnown bool
 	bound                         bool
+	// inPassing says that it has a name, and was first bound before the Sync that followed its Parse.
+	inPassing bool
 	// epoch is the replay's epoch in which the statement was made.
 	epoch uint64
 }
@@ -103,7 +105,9 @@ func (s *session) findStatement(name []byte) (*statement, error) {
 	}
 	switch {
 	case len(name) > 0:
-		return nil, sqlerr.New("26000", `prepared statement "%s" does not exist`, string(name))
+		e := sqlerr.New("26000", `prepared statement "%s" does not exist`, string(name))
+		e.Routine = routineFetch
+		return nil, e
 	case s.statements.unnamed == nil:
 		return nil, sqlerr.New("26000", "unnamed prepared statement does not exist")
 	}
@@ -127,6 +131,7 @@ func (s *session) addStatement(name string, st *statement) error {
 	st.named, st.made = name != "", s.work.arrived
 	s.setStatement(name, st)
 	s.work.noteParsed(st)
+	s.request.parsed = st
 	return nil
 }
 
@@ -331,6 +336,7 @@ func (s *session) revalidate(st *statement) error {
 	byOthers := s.tx.private == nil && st.catalog != next.catalog || s.onlyTemporary() && st.catalog.Version != next.catalog.Version
 	switch {
 	case err != nil:
+		s.noteMisfit(st, err)
 		return err
 	case sameParams && sameRow:
 		next.params, next.row = params, row

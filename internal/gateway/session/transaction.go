@@ -120,8 +120,8 @@ func (s *session) join(level txn.Level) {
 	s.txn.SetSettings(backend)
 	s.txn.SetRetryTimeout(v.RetryTimeout)
 	s.txn.SetLockTimeout(v.LockTimeout)
-	if s.resent && s.spent {
-		s.txn.Resend()
+	if s.resent > 0 && s.spent {
+		s.txn.Resend(s.resent)
 	}
 }
 

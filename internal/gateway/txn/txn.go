@@ -228,8 +228,8 @@ func (t *Txn) Precede() {
 	t.core.Precede()
 }
 
-// Resend makes the commit count for the id before the transaction's own too, whose transaction must have been aborted.
-func (t *Txn) Resend() { t.options.Flags |= shardwire.Resent }
+// Resend makes the commit count for the id so many before the transaction's own too, whose transaction must have been aborted.
+func (t *Txn) Resend(ids uint8) { t.options.Resent = ids }
 
 // SeeCommitted follows a lock that the session took outside the transaction. Later
 // statements see the commits up to that of its last holder, or the transaction restarts.

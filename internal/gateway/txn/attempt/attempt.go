@@ -105,8 +105,10 @@ type Options struct {
 	RetryTimeout time.Duration
 	// LockTimeout, unless zero, bounds each wait for a row.
 	LockTimeout time.Duration
-	// Flags go with every Request. They may hold shardwire.Prompt, Record and Resent.
+	// Flags go with every Request. They may hold shardwire.Prompt and Record.
 	Flags shardwire.Flags
+	// Resent does so too.
+	Resent uint8
 	// ReadBack goes with the Requests that prepare or commit.
 	ReadBack string
 }
