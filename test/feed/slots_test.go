@@ -215,3 +215,24 @@ func TestLargeChangesInARowAreStreamed(t *testing.T) {
 		t.Errorf("got %d transactions", len(got))
 	}
 }
+
+// PostgreSQL's own checks are off while a split deletes rows.
+func TestFiltersAndColumnListsMustFitTheIdentityDuringASplit(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, Splits: 1})
+	s := c.Session(t, 0)
+	for _, table := range []string{"filtered", "listed", "keyed", "whole"} {
+		s.Run("CREATE TABLE %s (k int PRIMARY KEY, v int); SELECT create_distributed_table('%[1]s', 'k'); INSERT INTO %[1]s SELECT k, 1 FROM generate_series(1, 50) k", table)
+	}
+	s.RunEach("ALTER TABLE whole REPLICA IDENTITY FULL", "CREATE PUBLICATION p FOR TABLE filtered WHERE (v = 1), listed (v), keyed (k) WHERE (k > 0), whole WHERE (v = 1)", createSlot)
+	finish := c.SplitAndHold(t, 0)
+	key := s.Run("SELECT min(k) FROM keyed WHERE sluice.shard_of(k) = 0")
+	for _, table := range []string{"filtered", "listed"} {
+		s.Fails("42P10", "UPDATE "+table+" SET v = 2 WHERE k = "+key, "DELETE FROM "+table+" WHERE k = "+key)
+	}
+	s.RunEach("UPDATE keyed SET v = 2 WHERE k = "+key, "UPDATE whole SET v = 2 WHERE k = "+key)
+	finish()
+	s.RunEach("ALTER TABLE filtered REPLICA IDENTITY FULL", "UPDATE filtered SET v = 2 WHERE k = "+key)
+	if all := dial(t, c.DSNs()[0]).start("s", 0, "p").readTo(position(s)); len(all) != 3 {
+		t.Errorf("got %v", all)
+	}
+}

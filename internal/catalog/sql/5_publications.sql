@@ -120,8 +120,18 @@ BEGIN
   DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = made AND deptype = 'n';
 END $$;
 
+-- The actions, as U and D, for which a publication's filter or list of columns does not fit the replica identity, or NULL.
+CREATE FUNCTION pg_sluice.unfit_actions(layout jsonb, publications jsonb) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT nullif(concat(CASE WHEN bool_or(pubupdate) THEN 'U' END, CASE WHEN bool_or(pubdelete) THEN 'D' END), '')
+  FROM jsonb_to_recordset(publications) AS u (publication oid, shown oid) JOIN pg_publication p ON p.oid = publication
+  JOIN pg_publication_rel ON (prpubid, prrelid) = (p.oid, shown)
+  WHERE EXISTS (
+    SELECT FROM jsonb_to_recordset(layout #> '{Table, Columns}') AS c ("Name" name, "Key" boolean) JOIN pg_attribute ON (attrelid, attname) = (shown, "Name")
+    WHERE CASE WHEN "Key" THEN attnum <> ALL (prattrs) ELSE strpos(prqual::text, ' :varattno ' || attnum || ' ') > 0 END);
+$$;
+
 -- A line is the action, the layout's id, a digit for each filter, a space, and the old and the new row. See ParseChange in package pgoutput.
-CREATE FUNCTION pg_sluice.add_captures(target regclass, id text, layout jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_sluice.add_captures(target regclass, id text, layout jsonb, unfit text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   filters CONSTANT text[] := ARRAY(SELECT p ->> 'Filter' FROM jsonb_array_elements(layout -> 'Publications') p WHERE p ->> 'Filter' IS NOT NULL);
   old_row CONSTANT text := (SELECT CASE WHEN layout #>> '{Table, Identity}' = 'f' OR count(*) = 0 THEN 'OLD.*'
@@ -134,7 +144,8 @@ BEGIN
   IF sluice.own_shard() = 0 THEN
     PERFORM pg_sluice.add_capture(target, id, 'TRUNCATE', NULL);
   END IF;
-  PERFORM pg_sluice.add_capture(target, id, event, CASE WHEN event <> 'INSERT' AND NOT layout #> '{Table, Columns}' @> '[{"Key": true}]'
+  PERFORM pg_sluice.add_capture(target, id, event, CASE WHEN strpos(unfit, left(event, 1)) > 0 THEN format('pg_sluice.misses_identity(%L, %L)', relname, lower(event))
+      WHEN event <> 'INSERT' AND NOT layout #> '{Table, Columns}' @> '[{"Key": true}]'
       AND EXISTS (SELECT FROM jsonb_array_elements(layout -> 'Publications') p WHERE strpos(p ->> 'Actions', left(event, 1)) > 0)
       THEN format('pg_sluice.lacks_identity(%L, %L)', relname, lower(event))
       ELSE format('pg_sluice.capture(%L::text%s, %s, %s, %s)', left(event, 1) || left(id, 16),
@@ -176,15 +187,15 @@ BEGIN
       SELECT relation, shape || CASE WHEN p.id ^@ shape AND substr(p.id, 17, 8) = digest THEN substr(p.id, 11, 6) ELSE version END || digest
           || left(md5(concat(ARRAY(SELECT k FROM pg_sluice.claimed_keys(relation, 'NEW') k),
           -- Conditions name columns by their numbers.
-          ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1))), 8) AS id, layout, publications,
+          ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY 1), unfit)), 8) AS id, layout, publications, unfit,
         (relkind = 'r')::integer * 3 + (sluice.own_shard() = 0)::integer AS triggers
       FROM tables JOIN pg_class ON oid = relation LEFT JOIN (SELECT relation, min(id) AS id FROM present GROUP BY 1) p USING (relation),
-        pg_sluice.feed_oids(relation) digest, left(md5(layout::text), 10) shape
+        pg_sluice.feed_oids(relation) digest, left(md5(layout::text), 10) shape, pg_sluice.unfit_actions(layout, publications) unfit
     ) SELECT * FROM wanted FULL JOIN present USING (relation, id, triggers) WHERE layout IS NULL OR oids IS NULL ORDER BY oids
   LOOP
     locked := locked || t.relation;
     IF t.oids IS NULL THEN
-      PERFORM pg_sluice.add_captures(t.relation, t.id, t.layout);
+      PERFORM pg_sluice.add_captures(t.relation, t.id, t.layout, t.unfit);
       INSERT INTO sluice.feed_layouts SELECT left(t.id, 16), pg_sluice.feed_layout(t.relation, t.publications, true) WHERE sluice.own_shard() = 0
         ON CONFLICT (id) DO UPDATE SET layout = excluded.layout;
     ELSE -- DROP TRIGGER would keep readers out too
@@ -245,10 +256,16 @@ BEGIN
   END LOOP;
 END $$;
 
--- This stands in for PostgreSQL's check meanwhile.
+-- These two stand in for PostgreSQL's checks meanwhile.
 CREATE FUNCTION pg_sluice.lacks_identity(target text, action text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   RAISE object_not_in_prerequisite_state USING MESSAGE = pg_catalog.format('table "%s" does not have a replica identity and publishes %ss', target, action);
+END $$;
+
+CREATE FUNCTION pg_sluice.misses_identity(target text, action text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE invalid_column_reference USING MESSAGE = pg_catalog.format('cannot %s table "%s"', pg_catalog.replace(action, 'delete', 'delete from'), target),
+    DETAIL = 'The WHERE expression or the column list of a publication does not fit the replica identity.';
 END $$;
 
 CREATE FUNCTION pg_sluice.set_actions(publication name, actions text) RETURNS void LANGUAGE plpgsql SET session_replication_role = replica AS $$
