@@ -32,7 +32,9 @@ func (f *Feed) NewConsumer(pid uint32) *Consumer {
 	var renewing sync.WaitGroup
 	c := &Consumer{feed: f, holder: 1 + rand.Int64N(math.MaxInt64), pid: pid, stop: func() { cancel(); renewing.Wait() }}
 	renewing.Go(func() {
-		for alarm.Sleep(ctx, lease/5) { // a stream finds out if its slot has lapsed
+		// A renewal that has waited for shard 0 is out of date, so the next follows at once. A stream finds out if its slot has lapsed.
+		for began := alarm.Now(); alarm.Sleep(ctx, max(time.Millisecond, began+lease/5-alarm.Now())); {
+			began = alarm.Now()
 			_, _ = f.store.call(ctx, 0, "UPDATE sluice.feed_slots SET held_until = $2 WHERE holder = $1", c.holder, c.leaseEnd())
 		}
 	})

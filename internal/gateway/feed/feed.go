@@ -102,10 +102,11 @@ func (f *Feed) Run(ctx context.Context) {
 
 func (f *Feed) tend(ctx context.Context) {
 	var last state
+	var reached looks
 	for sound := time.Now(); alarm.Sleep(ctx, tendEvery); {
 		now, err := f.store.state(ctx)
 		if err == nil {
-			last, err = now, f.doChores(ctx, now)
+			last, err = now, f.doChores(ctx, now, reached.add(f.store.Oracle.Last().Tick))
 		}
 		switch {
 		case err == nil || !last.Used:
@@ -118,7 +119,18 @@ func (f *Feed) tend(ctx context.Context) {
 	}
 }
 
-func (f *Feed) doChores(ctx context.Context, s state) error {
+// looks has the ticks at which a gateway last reached shard 0, oldest first.
+type looks [2]uint64
+
+// add returns the tick by which leases are judged. That is the present one in calm times, but it follows an
+// outage or a leap of the ticks only after two more looks, by when living holders have renewed theirs.
+func (l *looks) add(tick uint64) uint64 {
+	judged := min(tick, l[0]+uint64(len(l))*uint64(tendEvery.Microseconds()))
+	*l = looks{l[1], tick}
+	return judged
+}
+
+func (f *Feed) doChores(ctx context.Context, s state, now uint64) error {
 	slotLag.Reset()
 	slotLost.Reset()
 	for _, slot := range s.Slots {
@@ -128,7 +140,7 @@ func (f *Feed) doChores(ctx context.Context, s state) error {
 	if !s.Used {
 		return nil
 	}
-	_, err := f.store.call(ctx, 0, "SELECT pg_sluice.tend_feed($1)", f.store.Oracle.Last().Tick)
+	_, err := f.store.call(ctx, 0, "SELECT pg_sluice.tend_feed($1)", now)
 	if err == nil && s.Head.Less(f.store.Oracle.Last().Earlier(tendEvery)) {
 		_, err = f.round(ctx, nil)
 	}

@@ -1,0 +1,34 @@
+package feed_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sluicedb/sluice/test/testcluster"
+)
+
+func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE t (k int PRIMARY KEY)", "CREATE PUBLICATION p FOR TABLE t")
+	for i := range 6 {
+		dial(t, c.DSNs()[i%2]).Run(fmt.Sprintf("CREATE_REPLICATION_SLOT s%d TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT", i))
+	}
+	signal := func(signal syscall.Signal) {
+		for _, member := range c.Members(0) {
+			testcluster.Check(t, c.Signal(member.Name, signal))
+		}
+	}
+	signal(syscall.SIGSTOP)
+	time.Sleep(12 * time.Second)
+	signal(syscall.SIGCONT)
+	// Slots are tended before each of the rounds that nobody has asked for.
+	c.Heal(t)
+	shard := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
+	for range 2 {
+		shard.Await("t", "SELECT tick > %s FROM sluice.feed_head", shard.Run("SELECT tick FROM sluice.feed_head"))
+	}
+	s.Want("6", "SELECT count(*) FROM pg_replication_slots WHERE active")
+}
