@@ -111,6 +111,8 @@ type Backend struct {
 type Signal struct {
 	PID, Role uint32
 	Terminate bool
+	// Secret, unless nil, is that of a cancel request, and counts in place of the Role.
+	Secret *uint32 `json:",omitempty"`
 	// Sender, unless zero, is about to send one.
 	Sender Sender
 }

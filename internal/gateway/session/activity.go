@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+	"crypto/subtle"
 	"crypto/tls"
 	"net"
 	"strconv"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/sluicedb/sluice/internal/gateway/session/login"
 	"github.com/sluicedb/sluice/internal/overview"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -58,6 +61,10 @@ func (srv *Server) deliver(signal overview.Signal) (receipt overview.Receipt) {
 	switch {
 	case s == nil:
 		return receipt
+	case signal.Secret != nil:
+		if subtle.ConstantTimeEq(int32(s.key.Secret), int32(*signal.Secret)) == 1 {
+			s.interrupt(errCanceled)
+		}
 	case s.userOID != signal.Role:
 	case signal.Terminate:
 		s.interrupt(errTerminated)
@@ -66,6 +73,24 @@ func (srv *Server) deliver(signal overview.Signal) (receipt overview.Receipt) {
 	}
 	receipt.Role = s.userOID
 	return receipt
+}
+
+// maxForwarded bounds the cancel requests that are on their way to other gateways, since they need no login.
+const maxForwarded = 4
+
+// cancel serves a cancel request. A load balancer may have given it to another gateway than the session's.
+func (srv *Server) cancel(key login.Key) {
+	signal := overview.Signal{PID: key.PID, Secret: &key.Secret}
+	if key.PID-srv.config.FirstPID < srv.config.PIDs {
+		srv.deliver(signal)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), surveyLimit)
+	defer cancel()
+	if srv.forwarding.Acquire(ctx, 1) == nil {
+		defer srv.forwarding.Release(1)
+		_, _ = srv.config.Shards.AskGateways(ctx, signal.Question()) // such a request gets no answer
+	}
 }
 
 // No rollback takes a signal back, and a second attempt might choose another session. So code on

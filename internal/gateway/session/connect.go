@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -85,9 +84,7 @@ func (s *session) guard(part func() error) (err error) {
 func (s *session) login(conn net.Conn, startup login.Startup) error {
 	srv := s.server
 	if key := startup.Cancel; key != nil {
-		if other := srv.session(key.PID); other != nil && subtle.ConstantTimeEq(int32(other.key.Secret), int32(key.Secret)) == 1 {
-			other.interrupt(errCanceled)
-		}
+		srv.cancel(*key)
 		return fatal{}
 	}
 	s.user = startup.User

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -123,6 +124,9 @@ type Server struct {
 	// defaults are the backends' values of the statuses, by lower-case name.
 	defaults map[string]string
 
+	// forwarding has a place for each cancel request that is passed on.
+	forwarding *semaphore.Weighted
+
 	draining atomic.Bool
 	// connections counts sessions and logins under way, and refused those turned away for their number.
 	connections, refused atomic.Int64
@@ -150,6 +154,7 @@ func NewServer(ctx context.Context, config Config) (*Server, error) {
 		feed:     feed.New(feed.Config{Txns: config.Txns, Shards: config.Shards, Oracle: config.Oracle, Schema: config.Schema, Limit: config.SlotLag}),
 		reading:  frontend.Limits{Message: int(config.Limits.MessageBytes), Total: 4 * config.Limits.MessageBytes},
 		defaults: map[string]string{}, sessions: map[uint32]*session{}, maxConnections: int64(connections),
+		forwarding: semaphore.NewWeighted(maxForwarded),
 	}
 	srv.plans.MaxTokens, srv.holds = config.Limits.StatementTokens, plan.NewHolds(config.Limits.StatementTokens)
 	if _, err := config.Oracle.Tick(ctx); err != nil {
