@@ -76,3 +76,18 @@ func TestABoundPortalBesideLaterWork(t *testing.T) {
 		})
 	}
 }
+
+func TestALockingPortalOutlastsUnrelatedDDL(t *testing.T) {
+	distribute(t, "jobs", "k int, n int")
+	admin := connect(t, 1)
+	admin.Run("insert into jobs select 1, generate_series(1, 3)")
+	for _, level := range []string{"read committed", "repeatable read"} {
+		w := dial(t, cluster.DSNs()[0])
+		boundRows(w, "Q begin isolation level "+level, "P - select n from jobs where k = 1 order by n for update|B c -|E c 1")
+		admin.RunEach("create table unrelated (k int)", "drop table unrelated")
+		if got := boundRows(w, "E c"); got != "2 3" {
+			t.Errorf("%s: got %q", level, got)
+		}
+		boundRows(w, "Q rollback")
+	}
+}

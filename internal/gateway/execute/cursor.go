@@ -111,7 +111,7 @@ func (c *declared) Next() ([]byte, error) {
 		if got < c.asked {
 			closing := c.command("CLOSE ")
 			closing.Access.Sight = shardwire.Blind // a FETCH is not: it follows each row to its latest version, and runs the query's functions
-			if _, err := c.run.env.Ask(closing.Shard, closing.Statement); err != nil {
+			if _, err := c.run.env.AskUnderAnySchema(closing.Shard, closing.Statement); err != nil {
 				return nil, err
 			}
 			c.left, c.wanted = c.left[1:], max(c.wanted, c.asked-got)
@@ -138,7 +138,7 @@ func (c *declared) startFetch() error {
 		return err
 	}
 	c.fetch, c.parts, c.notices = c.run.withKeysChecked(rows), parts, nil
-	return c.run.send(txn.Batch{Pauses: true})
+	return c.run.send(txn.Batch{Pauses: true, Flags: shardwire.Joint}) // it cannot be planned again
 }
 
 func (c *declared) appendTag(b []byte) []byte { return appendTag(b, "SELECT", c.given) }

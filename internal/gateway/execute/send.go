@@ -101,7 +101,7 @@ func (r *Run) queue(parts ...txn.Statement) { r.parts = append(r.parts, parts...
 
 // send sends the queued parts as a batch with b's options.
 func (r *Run) send(b txn.Batch) (err error) {
-	b.Statements, b.Later, b.Schema, b.Flags, b.ChecksKeys = r.parts, r.later, r.env.Catalog.Version, r.flags, r.checksKeys
+	b.Statements, b.Later, b.Schema, b.Flags, b.ChecksKeys = r.parts, r.later, r.env.Catalog.Version, b.Flags|r.flags, r.checksKeys
 	if len(r.env.Catalog.Temporary) > 0 {
 		// Another transaction's table of that name may have other columns, and this one's defaults are not known.
 		for i := range r.parts {

@@ -54,7 +54,7 @@ type Batch struct {
 	Schema uint64
 	// Shards is for a statement that must reach all shards, and names no Schema; see shardwire.Request.
 	Shards int
-	// Flags may hold shardwire.Bulk, Large, Urgent, Deferrable, ChangesSchema, ChangesCode and SessionLocks.
+	// Flags may hold shardwire.Bulk, Large, Urgent, Joint, Deferrable, ChangesSchema, ChangesCode and SessionLocks.
 	Flags shardwire.Flags
 	// Times is for statements that may ask a shard for the time.
 	Times shardwire.Times

@@ -231,7 +231,7 @@ func (a *Attempt) takeSnapshot() error {
 func (a *Attempt) sendWave() {
 	r, w := a.run, &a.run.wave
 	a.goTo(running)
-	flags := r.Flags&(shardwire.Bulk|shardwire.Large|shardwire.Urgent) | a.waitFlags(r)
+	flags := r.Flags&(shardwire.Bulk|shardwire.Large|shardwire.Urgent|shardwire.Joint) | a.waitFlags(r)
 	if r.pauses() {
 		flags |= shardwire.Pauses
 	}
