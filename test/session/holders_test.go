@@ -54,7 +54,7 @@ func TestIdleHoldersCostOthersNothing(t *testing.T) {
 		})
 		testcluster.Check(t, c.Signal(c.Primary(t, 0).Name, syscall.SIGSTOP))
 		defer func() { testcluster.Check(t, c.Signal("shard-0-a", syscall.SIGCONT)) }()
-		holder.Fails("57014", "select 1")
+		holder.Fails("57014", "select pg_advisory_unlock(1)", "select 1", "select pg_advisory_unlock_all()", "discard all")
 		taker.Fails("57014", "select pg_advisory_lock(1)")
 	})
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -106,6 +107,14 @@ func (s *session) unlockAll() {
 		s.locks.UnlockAll(linger)
 		return true
 	})
+}
+
+// reachLocks precedes a release, which cannot be interrupted. It waits, as long as the statement may, until shard 0 answers.
+func (s *session) reachLocks() error {
+	if s.locks.Confirm(s.env.Context) != nil { // that they are lost is for the release to report
+		return context.Cause(s.env.Context)
+	}
+	return nil
 }
 
 func (s *session) needLocks() {
@@ -218,6 +227,9 @@ func (s *session) callLock(env *execute.Env, a *plan.AdvisoryLock, lock advisory
 			err = s.checkOwnLock(env, lock)
 		}
 		return done, nil, err
+	}
+	if err := s.reachLocks(); err != nil {
+		return false, nil, err
 	}
 	if s.unlock(func(linger bool) bool { return s.locks.Unlock(lock, linger) }) {
 		return true, nil, nil

@@ -132,6 +132,9 @@ func (s *session) discard(from *portal, what string) error {
 	if s.inBlock() || s.tx.queried {
 		return sqlerr.New("25001", "DISCARD ALL cannot run inside a transaction block")
 	}
+	if err := s.reachLocks(); err != nil {
+		return err
+	}
 	s.resetID()
 	if err := s.closeCursor(from, ""); err != nil {
 		return err

@@ -39,6 +39,9 @@ func (s *session) call(p *portal, c *plan.Call) (any, error) {
 		if err := s.txn.Pay(); err != nil {
 			return nil, err
 		}
+		if err := s.reachLocks(); err != nil {
+			return nil, err
+		}
 		s.unlockAll()
 		return "", nil
 	case "reset_statements", "reset_tables":
