@@ -136,6 +136,9 @@ func (n *node) probe(role health.Role) func(context.Context) error {
 	}
 }
 
+// errDraining gets 404, by which a load balancer knows to send no new clients and to leave the present ones alone.
+var errDraining = errors.New("draining")
+
 // serveHTTP serves the operator's endpoints for the life of the process.
 func (n *node) serveHTTP(role health.Role, ready func(context.Context) error) error {
 	if n.httpAddr == "" {
@@ -158,11 +161,14 @@ func (n *node) serveHTTP(role health.Role, ready func(context.Context) error) er
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := ready(r.Context()); err != nil {
+		switch err := ready(r.Context()); {
+		case errors.Is(err, errDraining):
+			http.Error(w, err.Error(), http.StatusNotFound)
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+		default:
+			fmt.Fprintln(w, "ready")
 		}
-		fmt.Fprintln(w, "ready")
 	})
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -137,8 +137,10 @@ you need. On SIGTERM a gateway takes no new clients and lets open transactions f
 		c.Listen, c.Ready = n.listenAddr(), func(check func() error) { serving.Store(&check) }
 		if err := n.serveHTTP(health.Gateway, func(context.Context) error {
 			check := serving.Load()
-			if check == nil || ctx.Err() != nil {
-				return errors.New("starting or draining")
+			if ctx.Err() != nil {
+				return errDraining
+			} else if check == nil {
+				return errors.New("starting")
 			}
 			return (*check)()
 		}); err != nil {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,4 +81,17 @@ func TestSaleBehindHAProxyWhileAGatewayDies(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestHAProxyLetsAGatewayDrain(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 2, GatewayFlags: []string{"--drain-timeout=1h"}})
+	busy := testcluster.Dial(t, startHAProxy(t, cluster))
+	busy.RunEach("CREATE TABLE t (k int)", "BEGIN", "INSERT INTO t VALUES (1)")
+	stopping := "gateway-1"
+	if cluster.Session(t, 0).Int("SELECT count(*) FROM sluice.sessions WHERE transaction_id = '%s'", busy.ID()) == 1 {
+		stopping = "gateway-0"
+	}
+	testcluster.Check(t, cluster.Signal(stopping, syscall.SIGTERM))
+	time.Sleep(4500 * time.Millisecond) // three checks that fail would have marked it down
+	busy.Run("COMMIT")
 }
