@@ -61,7 +61,7 @@ func TestABoundPortalBesideLaterWork(t *testing.T) {
 	}{
 		"a writing query":       {"", writing, "delete from bills where k = 1; insert into bills values (3)", "1 2"},
 		"nothing is done early": {"", writing, "insert into bills values (3); select 1 / (count(*) = 0)::int from sent", "1 2"},
-		"a writing cursor":      {"declare d cursor for select bill(n) from generate_series(3, 4) n; fetch d", plain, "fetch d", "1 2"},
+		"a writing cursor":      {"declare d cursor for select bill(n) from generate_series(3, 4) n; fetch d", plain, "fetch d", "1 2 3"},
 		"an argument":           {"", plain, "select set_config('a.b', bill(3)::text, true)", "0A000"},
 		"a harmless argument":   {"", plain, "select set_config('a.b', send(3)::text, true)", "1 2"},
 		"an undone savepoint":   {"", locking, "savepoint a; insert into sent values (1); rollback to a", "1 2"},

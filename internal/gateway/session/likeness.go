@@ -71,13 +71,14 @@ func (p parameter) compare(q parameter) likeness {
 	return sameIf(a.Cmp(b) == 0)
 }
 
-// number returns nil unless the parameter is one.
+// number returns nil unless the parameter is one, or a string that spells one.
 func (p parameter) number() *big.Float {
-	if !slices.Contains(numberTypes, p.oid) || len(p.value) > maxNumberBytes {
+	isText := slices.Contains(stringTypes, p.oid)
+	if !isText && !slices.Contains(numberTypes, p.oid) || len(p.value) > maxNumberBytes {
 		return nil
 	}
 	text := string(p.value)
-	if p.format != 0 && pgtype.NewMap().Scan(p.oid, p.format, p.value, &text) != nil {
+	if !isText && p.format != 0 && pgtype.NewMap().Scan(p.oid, p.format, p.value, &text) != nil {
 		return nil
 	}
 	if _, err := strconv.ParseFloat(text, 64); err != nil { // which also bounds the exponent
