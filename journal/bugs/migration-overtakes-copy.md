@@ -15,7 +15,7 @@ PostgreSQL locks a table at Parse and at the start of a `COPY`, until the transa
 ## Fix
 
 1. The columns' names and types go into the checksum of CopyInResponse, so a replay that finds others ends in 40001. That covers a failover too.
-2. The read by which a Describe confirms the catalog also tells whether DDL is open, from the `xmax` of the version's row. A shard then describes the query, which waits for the lock as PostgreSQL does.
+2. The read by which a Describe confirms the catalog also tells whether DDL is open, from the locks on the version's table. It reads those only if the `xmax` of that row has changed. That alone was tried first, and is no transaction's id once savepoints have made it a multixact. A shard then describes the query, which waits for the lock as PostgreSQL does.
 3. That is only a hint, and a migration can begin after the Describe. So a `COPY` looks for the session's description of just its columns, and is refused if they have changed. That is 40001 if it was made in the same block. Otherwise only binary input is refused, with 0A000. Types that are encoded alike, such as `varchar` and `text`, count as one.
 4. A statement that was prepared in the open block gets 40001 if others' DDL changes its result.
 

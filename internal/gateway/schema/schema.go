@@ -23,9 +23,10 @@ type Reader interface {
 	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
 }
 
-// migratingSQL is a further column. All DDL updates the row of the version, so that names a transaction which may still be running.
-const migratingSQL = `, (SELECT xmax <> xmin AND pg_catalog.age(xmax) <= pg_catalog.age(pg_catalog.xid(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())))
-	FROM sluice.schema_version)`
+// calmSQL is a further column, which is NULL while DDL is open. All DDL locks the row of the version, which changes its xmax.
+// So it gives that, and spares itself the look at the locks if $2 is the same.
+const calmSQL = `, (SELECT xmax::pg_catalog.text FROM sluice.schema_version WHERE CASE WHEN xmax::pg_catalog.text = $2 THEN true ELSE NOT EXISTS (
+	SELECT FROM pg_catalog.pg_lock_status() WHERE relation = 'sluice.schema_version'::pg_catalog.regclass AND mode IN ('RowShareLock', 'RowExclusiveLock')) END)`
 
 // Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
 type Cache struct {
@@ -38,6 +39,8 @@ type Cache struct {
 	reading  chan struct{}
 	started  atomic.Uint64
 	finished uint64
+	// calm is the last answer to calmSQL.
+	calm string
 	// forLogins, if set, is the Cache whose roles this one reads ahead of.
 	forLogins *Cache
 }
@@ -84,11 +87,12 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	}
 	// The read waits for DDL whose commit has reached other shards already.
 	query := changesSince(known, shardwire.Access{}.OnlyCatalogs())
-	query.SQL += migratingSQL
+	query.SQL, query.Bind = query.SQL+calmSQL, pgwire.TextBind(strconv.FormatUint(known.Revision(), 10), c.calm)
 	messages, err := c.shards.ReadAny(ctx, query)
 	next, err := apply(known, messages, err)
 	if rows, _ := pgwire.Rows(messages); err == nil {
-		c.migrating.Store(string(rows[0][len(rows[0])-1]) == "t")
+		c.calm = string(rows[0][len(rows[0])-1])
+		c.migrating.Store(c.calm == "")
 	}
 	if err != nil || next == known || next.Revision() > 1 {
 		return next, err
