@@ -46,11 +46,11 @@ func (p *portal) boundQuery() *plan.Query {
 	return q
 }
 
-// startBound starts the bound queries before a writer runs or, if that is nil, before a savepoint.
+// startBound starts the bound queries before a writer runs. Before a savepoint that is nil, and it starts only those that may need a shard's cursor.
 func (s *session) startBound(writer *portal) error {
 	for _, p := range s.portals {
 		q := p.boundQuery()
-		if q == nil || p == writer || s.checkBound(p) != nil {
+		if q == nil || p == writer || writer == nil && !mayWrite(p.statement.plan) || s.checkBound(p) != nil {
 			continue
 		}
 		// Only a shard's cursor keeps a writing function from running ahead, and not every plan allows one. So that is not tried without need.
