@@ -16,6 +16,8 @@ func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
 	for i := range 6 {
 		dial(t, c.DSNs()[i%2]).Run(fmt.Sprintf("CREATE_REPLICATION_SLOT s%d TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT", i))
 	}
+	// Nobody renews this one, which lapses just after the others would.
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("SELECT pg_sluice.create_slot('dead', 1, 1, (SELECT max(held_until) + 1000000 FROM sluice.feed_slots))")
 	signal := func(signal syscall.Signal) {
 		for _, member := range c.Members(0) {
 			testcluster.Check(t, c.Signal(member.Name, signal))
@@ -24,11 +26,6 @@ func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
 	signal(syscall.SIGSTOP)
 	time.Sleep(12 * time.Second)
 	signal(syscall.SIGCONT)
-	// Slots are tended before each of the rounds that nobody has asked for.
-	c.Heal(t)
-	shard := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
-	for range 2 {
-		shard.Await("t", "SELECT tick > %s FROM sluice.feed_head", shard.Run("SELECT tick FROM sluice.feed_head"))
-	}
+	s.Await("0", "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'dead'")
 	s.Want("6", "SELECT count(*) FROM pg_replication_slots WHERE active")
 }
