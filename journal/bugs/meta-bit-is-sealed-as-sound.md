@@ -6,7 +6,7 @@
 
 **Cause.** The running guard compared only Sluice's records, which a watch tells it of. It then sealed etcd's own as it had read them. The check of a copy left them out too.
 
-**Fix.** Each check holds etcd's own records to the last check's. One that has changed must equal what etcd has in memory: a member, a removal or the version. A copy must have exactly its sender's, and Raft sends another if the members have only changed meanwhile. A stopped node's check used to give up on all of these after any change of members, and now forgets only that member's record.
+**Fix.** Each check holds etcd's own records to the last check's. One that has changed must equal what etcd has in memory: a member, a removal or the version. A copy is held to its sender's in the same way. We first asked for equality, which refused every newcomer's first copy: it tells its name while that is under way. A stopped node's check used to give up on all of these after any change of members, and now forgets only that member's record.
 
 The tester proposed to skip the comparison after a change of members. But every restart of a neighbour is such a change, and that is just when the damage does harm. Comparing all records with memory, changed or not, would condemn all three nodes if etcd ever kept the two apart on purpose, as it does for attributes while it replays its log.
 

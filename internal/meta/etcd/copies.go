@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net/http"
 	"strings"
 
@@ -87,8 +86,8 @@ func (n *Node) answerVet(ctx context.Context, copied contents) (none struct{}, e
 	if err := m.vouch(ctx); err != nil {
 		return none, err
 	}
-	if !maps.Equal(copied.Own, m.own.Load().sums) { // if the members have only changed since, the next copy passes
-		return none, errOwnDiffers
+	if err := vetOwn(m.own.Load().sums, copied.Own, m.cluster()); err != nil { // if the members have only changed since, the next copy passes
+		return none, err
 	}
 	for {
 		if known := m.known.Load(); known.Revision >= copied.Revision {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 
 	"github.com/sluicedb/sluice/internal/meta/store"
@@ -105,7 +104,7 @@ func (m *member) readVetted() (contents, error) {
 		err = known.vetAll(read)
 	}
 	if own := m.own.Load(); err == nil && own != nil && own.database == database { // the sender has vouched for a new one
-		err = vetOwn(own.sums, read.Own, m.Server.Cluster().(*membership.RaftCluster))
+		err = vetOwn(own.sums, read.Own, m.cluster())
 	}
 	if err == nil {
 		m.own.Store(&checked{database, read.Own})

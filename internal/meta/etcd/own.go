@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -28,23 +29,29 @@ func versionNames() []string {
 	}
 }
 
+func (m *member) cluster() *membership.RaftCluster {
+	return m.Server.Cluster().(*membership.RaftCluster)
+}
+
 // vetOwn judges a database's own records by those of an earlier check. Whatever has changed must now be as in the cluster's memory.
 func vetOwn(earlier, read map[string]uint32, cluster *membership.RaftCluster) error {
-	want := map[string]uint32{}
+	want := map[string][]uint32{}
 	for _, member := range cluster.Members() {
-		text, _ := json.Marshal(member) // a plain struct
-		want[memberName(member.ID)] = crc32.ChecksumIEEE(text)
+		// A newcomer tells its name while its copy is under way.
+		for _, member.Attributes = range []membership.Attributes{member.Attributes, {}} {
+			text, _ := json.Marshal(member) // a plain struct
+			want[memberName(member.ID)] = append(want[memberName(member.ID)], crc32.ChecksumIEEE(text))
+		}
 	}
 	if version := cluster.Version(); version != nil {
 		for _, name := range versionNames() {
-			want[name] = crc32.ChecksumIEEE([]byte(version.String()))
+			want[name] = []uint32{crc32.ChecksumIEEE([]byte(version.String()))}
 		}
 	}
 	for name, sum := range read {
 		was, existed := earlier[name]
-		wanted, isWanted := want[name]
 		isNewRemoval := !existed && namesRemoved(name, schema.MembersRemoved.String(), cluster)
-		if !(existed && sum == was || isWanted && sum == wanted || isNewRemoval) { //nolint:staticcheck // these are the three good cases
+		if isSame := existed && sum == was; !isSame && !isNewRemoval && !slices.Contains(want[name], sum) {
 			return fmt.Errorf("%w: %s", errOwnDiffers, name)
 		}
 	}
