@@ -10,4 +10,4 @@
 
 **Cost.** None up to 1,024 sequences. Beyond that, one notice for each write in the database's directory, which was not timed.
 
-**Tests.** `TestLostWriteOfASequenceRepeatsNoValue`, "after many others".
+**Tests.** `TestWritesToAnyNumberOfSequencesAreHeard`. A first test on a real PostgreSQL passed without the fix too, so it was dropped.

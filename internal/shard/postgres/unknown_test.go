@@ -70,15 +70,10 @@ func TestPagesThatVacuumHasRemovedStayAway(t *testing.T) {
 }
 
 func TestLostWriteOfASequenceRepeatsNoValue(t *testing.T) {
-	for name, c := range map[string]struct {
-		others   int
-		restarts bool
-	}{"alone": {}, "after a restart": {restarts: true}, "after many others": {others: 1100}} {
-		t.Run(name, func(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restarts), func(t *testing.T) {
 			t.Parallel()
 			a := primaryWith(t, smallOptions(t))
-			a.sql(fmt.Sprintf(`DO $$BEGIN FOR i IN 1..%d LOOP
-				EXECUTE 'CREATE SEQUENCE s' || i; IF i %% 100 = 0 THEN COMMIT; END IF; END LOOP; END$$`, c.others))
 			a.sql("CREATE SEQUENCE s; CREATE TABLE filler (pad text) WITH (fillfactor = 10)")
 			file := a.fileOf("s")
 			draw := func(values int) []byte {
@@ -93,7 +88,7 @@ func TestLostWriteOfASequenceRepeatsNoValue(t *testing.T) {
 			check(poll(a.ctx, func() (bool, error) {
 				return a.search.tracker.JudgeRead(strings.TrimPrefix(file, dataDir+"/"), 0, pageSize, older) != nil, nil
 			}))
-			if c.restarts {
+			if restarts {
 				a.checkpoint()
 				check(a.search.tracker.Save())
 				a = a.restartNode()
