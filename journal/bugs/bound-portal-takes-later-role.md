@@ -16,7 +16,7 @@ PostgreSQL starts a query at Bind. The gateway starts it at its first Execute, o
 
 The rules are now together, in `bound.go`. Every start checks the role and the settings. Bound queries are also started before a fetch that writes and, if they lock or draw, before a savepoint. Starting all there made a plain query's error that of the `SAVEPOINT`. A writing query is started only before a write to its tables, and as `DECLARE` would, as a shard's cursor that computes nothing yet. One that was not started before a write to its tables is refused.
 
-Starting each portal at its Bind would need none of this, but would cost every statement a round trip of its own.
+A writing query that is started within a savepoint is still lost with it, which is a known issue. Starting each portal at its Bind would need none of this, but would cost every statement a round trip of its own.
 
 ## Cost
 

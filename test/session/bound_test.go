@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 // boundRows sends batches, and returns the rows and errors of the last.
@@ -75,6 +77,10 @@ func TestABoundPortalBesideLaterWork(t *testing.T) {
 			boundRows(w, "Q rollback")
 		})
 	}
+	w := dial(t, cluster.DSNs()[0])
+	got := boundRows(w, "Q begin", "P - "+writing+"|B c -", "Q savepoint a; insert into bills values (3); rollback to a", "E c")
+	boundRows(w, "Q rollback")
+	testcluster.KnownBug(t, "savepoint-loses-writing-portal", got == "34000")
 }
 
 func TestALockingPortalOutlastsUnrelatedDDL(t *testing.T) {
