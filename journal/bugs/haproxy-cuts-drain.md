@@ -16,7 +16,7 @@ It answers 404, which haproxy with `disable-on-404` takes as "no new clients". T
 
 ## Cost
 
-One more line in haproxy's file.
+One more line in haproxy's file. The script that showed the bug has its own copy of that file, and needs the line too.
 
 ## Test
 

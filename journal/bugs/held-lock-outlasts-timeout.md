@@ -18,7 +18,7 @@ A shard that hangs between the answer and the release is still waited for, until
 
 ## Cost
 
-One more round trip to shard 0 for each release.
+One more round trip to shard 0 for each release. On a busy machine a lock and its release took 1.8 to 2.2 ms, against 1.2 to 1.6 in 0.6.0.
 
 ## Test
 

@@ -25,7 +25,7 @@ Parameters needed nothing: a statement keeps their types once they are described
 
 ## Cost
 
-While DDL is open, each Describe of a statement asks shard 0. A `COPY` looks through its session's prepared statements.
+On a busy machine a Describe took 0.62 and 0.78 ms, against 0.55 and 0.54 before. With the look at the locks as a subquery of the same read it took 0.85 and 1.12 ms, although that was seldom run. A `COPY` of 1 or 20,000 rows takes as long as before. While DDL is open, each Describe of a statement asks shard 0. A `COPY` looks through its session's prepared statements.
 
 ## Test
 

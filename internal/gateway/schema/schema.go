@@ -23,10 +23,13 @@ type Reader interface {
 	Read(ctx context.Context, shard int, r shardwire.Request) (shardwire.Rows, uint64, error)
 }
 
-// calmSQL is a further column, which is NULL while DDL is open. All DDL locks the row of the version, which changes its xmax.
-// So it gives that, and spares itself the look at the locks if $2 is the same.
-const calmSQL = `, (SELECT xmax::pg_catalog.text FROM sluice.schema_version WHERE CASE WHEN xmax::pg_catalog.text = $2 THEN true ELSE NOT EXISTS (
-	SELECT FROM pg_catalog.pg_lock_status() WHERE relation = 'sluice.schema_version'::pg_catalog.regclass AND mode IN ('RowShareLock', 'RowExclusiveLock')) END)`
+const (
+	// lockerSQL ends the query for changes. All DDL locks the row of the version, which changes its xmax.
+	lockerSQL = `, xmax FROM sluice.schema_version`
+	// migratingSQL gives a row if DDL is open.
+	migratingSQL = `SELECT pid FROM pg_catalog.pg_lock_status()
+		WHERE relation = 'sluice.schema_version'::pg_catalog.regclass AND mode IN ('RowShareLock', 'RowExclusiveLock') LIMIT 1`
+)
 
 // Cache holds the newest catalog that the gateway has read. It is safe for concurrent use.
 type Cache struct {
@@ -39,7 +42,7 @@ type Cache struct {
 	reading  chan struct{}
 	started  atomic.Uint64
 	finished uint64
-	// calm is the last answer to calmSQL.
+	// calm is the last xmax under which no DDL was open.
 	calm string
 	// forLogins, if set, is the Cache whose roles this one reads ahead of.
 	forLogins *Cache
@@ -87,12 +90,11 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	}
 	// The read waits for DDL whose commit has reached other shards already.
 	query := changesSince(known, shardwire.Access{}.OnlyCatalogs())
-	query.SQL, query.Bind = query.SQL+calmSQL, pgwire.TextBind(strconv.FormatUint(known.Revision(), 10), c.calm)
+	query.SQL += lockerSQL
 	messages, err := c.shards.ReadAny(ctx, query)
 	next, err := apply(known, messages, err)
 	if rows, _ := pgwire.Rows(messages); err == nil {
-		c.calm = string(rows[0][len(rows[0])-1])
-		c.migrating.Store(c.calm == "")
+		c.lookForDDL(ctx, string(rows[0][len(rows[0])-1]))
 	}
 	if err != nil || next == known || next.Revision() > 1 {
 		return next, err
@@ -100,6 +102,17 @@ func (c *Cache) read(ctx context.Context) (*catalog.Catalog, error) {
 	// Until the first DDL each shard describes itself, and one whose setup was repeated has other OIDs than shard 0.
 	messages, _, err = c.shards.Read(ctx, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
 	return apply(known, messages, err)
+}
+
+// lookForDDL reads a shard's locks, unless nobody has locked the version since they last showed no DDL.
+func (c *Cache) lookForDDL(ctx context.Context, locker string) {
+	if locker != c.calm {
+		messages, err := c.shards.ReadAny(ctx, shardwire.Statement{SQL: migratingSQL, Bind: pgwire.TextBind(), Access: waitsForNothing})
+		if rows, _ := pgwire.Rows(messages); err == nil && len(rows) == 0 {
+			c.calm = locker
+		}
+	}
+	c.migrating.Store(locker != c.calm)
 }
 
 func changesSince(known *catalog.Catalog, access shardwire.Access) shardwire.Statement {
