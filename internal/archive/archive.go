@@ -18,6 +18,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 )
 
@@ -36,19 +37,35 @@ type Label struct {
 	Postgres int `json:"postgres"`
 }
 
+// storedLabel is a label's file. Releases up to 0.6.0 wrote no Checksum.
+type storedLabel struct {
+	Label
+	Checksum string `json:"checksum"`
+}
+
+func (l Label) stored() storedLabel {
+	text, _ := json.Marshal(l)
+	return storedLabel{l, checksum(text)}
+}
+
+func checksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
+
 // Label reads an archive's label.
-func (d Dir) Label() (label Label, err error) {
+func (d Dir) Label() (Label, error) {
+	var label storedLabel
 	text, err := d.store().read(d.path(labelFile))
 	if err == nil {
 		err = json.Unmarshal(text, &label)
 	}
 	if err == nil && label.Format != format {
 		err = fmt.Errorf("it has format %d, and this release reads format %d", label.Format, format)
+	} else if err == nil && label.Checksum != "" && label != label.stored() {
+		err = errors.New("it fails its checksum")
 	}
 	if err != nil {
-		return label, fmt.Errorf("read the label of the archive in %s: %w", d, err)
+		return Label{}, fmt.Errorf("read the label of the archive in %s, %s: %w", d, labelFile, err)
 	}
-	return label, nil
+	return label.Label, nil
 }
 
 // unique adds a writer's name to a file's.

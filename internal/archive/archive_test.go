@@ -126,3 +126,25 @@ func FuzzPieces(f *testing.F) {
 		}
 	})
 }
+
+func TestNoFlippedBitChangesALabel(t *testing.T) {
+	dir, want := Dir(t.TempDir()), label
+	_, err := dir.Claim(want)
+	check(t, err)
+	want.Format = format
+	path := dir.path(labelFile)
+	text, err := os.ReadFile(path)
+	check(t, err)
+	for bit := range 8 * len(text) {
+		flipped := bytes.Clone(text)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		check(t, os.WriteFile(path, flipped, 0o600))
+		if got, err := dir.Label(); err == nil && got != want || err != nil && !strings.Contains(err.Error(), labelFile) {
+			t.Fatalf("%s gave %v, %v", flipped, got, err)
+		}
+	}
+	check(t, os.WriteFile(path, []byte(`{"format":1,"cluster":"one","shards":1,"replicas":1,"postgres":15}`), 0o600))
+	if _, err := dir.Identify(want); err != nil {
+		t.Errorf("a label from before there were checksums: %v", err)
+	}
+}

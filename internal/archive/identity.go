@@ -17,7 +17,7 @@ var ErrNotBegun = errors.New("holds no archive")
 // An archive from before there were identities gets one here.
 func (d Dir) Claim(label Label) (identity string, err error) {
 	label.Format = format
-	text, _ := json.Marshal(label)
+	text, _ := json.Marshal(label.stored())
 	if err := d.createOnce(labelFile, text); err != nil {
 		return "", err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"time"
 
@@ -45,7 +44,7 @@ type Place struct {
 
 func (p Point) line() []byte {
 	text, _ := json.Marshal(p)
-	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(text), text)
+	return fmt.Appendf(nil, "%s %s\n", checksum(text), text)
 }
 
 // fileName sorts as points do. A file is named for its first attempt at a point, which may have failed.
@@ -80,7 +79,7 @@ func parsePoints(file []byte) (points []Point) {
 	for line := range bytes.Lines(file) {
 		sum, text, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
 		var p Point
-		if string(sum) == fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) && json.Unmarshal(text, &p) == nil {
+		if string(sum) == checksum(text) && json.Unmarshal(text, &p) == nil {
 			points = append(points, p)
 		}
 	}
