@@ -6,8 +6,8 @@
 
 **Cause.** Its sequences got the values that they had at the switch.
 
-**Fix.** `--reopen` first stores the cluster's present values. One beyond a sequence's old limits leaves it at that limit.
+**Fix.** `--reopen` first stores the cluster's present values, and so does `--finish`, for a `--reopen` after it. One beyond a sequence's old limits leaves it at that limit.
 
 **Cost.** One query for each sequence.
 
-**Test.** `TestAReopenedServerGoesOnFromTheClustersSequences` in `test/movein`.
+**Test.** `TestAReopenedServerGoesOnFromTheClustersSequences` and `TestAReopeningAfterTheFinishRepeatsNoNumber` in `test/movein`.

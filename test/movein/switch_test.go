@@ -109,6 +109,7 @@ func TestAnImportOfTheLastReleaseGoesOn(t *testing.T) {
 	asItWas := func() {
 		cluster.Run(`UPDATE sluice_import.state SET script = (script::jsonb - 'ClusterRoles')::json,
 			tables = replace(replace(replace(tables::text, '"XML":null', '"XML":false'), '"XML":[[]]', '"XML":true'), '"XML":[[0]]', '"XML":false')::json`)
+		cluster.RunEach("SET application_name = 'sluice import'", "DROP TABLE sluice_import.turn; DROP FUNCTION sluice_import.hold_turn", "RESET application_name")
 		cluster.Want("t", `SELECT tables::text ~ '"XML":true' FROM sluice_import.state`)
 	}
 	m.pause()

@@ -105,5 +105,21 @@ func (s side) unfence(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.write(ctx, strings.Join(append(thaw, s.setFence(false)), ";"))
+	if err = s.write(ctx, strings.Join(append(thaw, s.setFence(false)), ";")); err == nil && !s.isOld {
+		s.shedTriggers(ctx)
+	}
+	return err
+}
+
+const dropTriggersSQL = "SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgname = 'sluice_import_fence'"
+
+// shedTriggers drops those of a lifted fence, beside which the cluster refuses some statements. Clients queue behind each drop,
+// so at any failure it leaves the rest to the next command.
+func (s side) shedTriggers(ctx context.Context) {
+	drops, _ := s.texts(ctx, dropTriggersSQL)
+	for _, drop := range drops {
+		if s.write(ctx, "SET LOCAL lock_timeout = '1s'; "+drop) != nil {
+			return
+		}
+	}
 }

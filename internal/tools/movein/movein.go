@@ -299,7 +299,7 @@ func (j *job) act(ctx context.Context) error {
 		return j.finish(ctx, elsewhere)
 	case elsewhere:
 		return errSwitchedElsewhere
-	case j.Action == liftFence && was == following:
+	case j.Action == liftFence && (was == following || was == returning):
 		return j.old.unfence(ctx)
 	case j.Action == liftFence && was == switched:
 		return j.cluster.unfence(ctx)
@@ -378,9 +378,10 @@ func (j *job) advance(ctx context.Context) error {
 		}
 	}
 	if err == nil && j.state.Phase == returning {
-		if err = j.old.unfence(ctx); err == nil {
-			err = j.enter(ctx, returned, "")
+		if err = j.old.unfence(ctx); err != nil {
+			return errors.Join(err, j.letWrite(ctx, j.old))
 		}
+		err = j.enter(ctx, returned, "")
 	}
 	if err == nil && j.state.Phase == returned {
 		err = errors.Join(j.old.clean(ctx, j.name), j.cluster.stopLeading(ctx, j.name))
@@ -480,7 +481,7 @@ func (j *job) build(ctx context.Context) error {
 func (j *job) finish(ctx context.Context, switchedElsewhere bool) error {
 	was := j.state.Phase
 	fenced, err := j.old.isFenced(ctx)
-	if err == nil && fenced && j.Action == Reopen && was == switched {
+	if err == nil && fenced && was == switched { // a --reopen after --finish could no longer do this
 		err = j.raiseSequences(ctx)
 	}
 	switch {

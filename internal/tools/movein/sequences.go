@@ -150,7 +150,7 @@ func copySequences(ctx context.Context, w way) error {
 // One whose value lies beyond its old limits stays at that limit.
 func (j *job) raiseSequences(ctx context.Context) error {
 	kept, err := j.old.frozen(ctx)
-	if err = cmp.Or(err, j.cluster.unfence(ctx)); err != nil {
+	if err = cmp.Or(err, j.cluster.unfence(ctx)); err != nil || len(kept) == 0 {
 		return err
 	}
 	sequences, err := collect(ctx, j.cluster, pgx.RowToStructByPos[sequence], sequencesSQL)

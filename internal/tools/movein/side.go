@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
-	"github.com/sluicedb/sluice/internal/tools/client"
+	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/tools/follow"
 	"github.com/sluicedb/sluice/internal/tools/movein/apply"
 )
@@ -163,17 +165,17 @@ func (s side) newSlot(ctx context.Context, name string, temporary bool) (at foll
 	return at, slot.SnapshotName, func() { _ = conn.Close(ctx) }, err
 }
 
+// dropSlot waits for the slot's reader to leave. It goes by SQL, since a replication command would act outside the turn.
 func (s side) dropSlot(ctx context.Context, name string) error {
-	const undefinedObject = "42704"
-	conn, err := follow.Connect(ctx, &s.config.Config)
-	if err != nil {
-		return err
+	slot := " FROM pg_replication_slots WHERE slot_name = " + sqltext.Literal(name)
+	for began := time.Now(); time.Since(began) < patience; alarm.Sleep(ctx, 10*time.Millisecond) {
+		if read, err := s.texts(ctx, "SELECT ''"+slot+" AND active"); err != nil {
+			return err
+		} else if len(read) == 0 {
+			break
+		}
 	}
-	defer conn.Close(ctx)
-	if err := pglogrepl.DropReplicationSlot(ctx, conn, name, pglogrepl.DropReplicationSlotOptions{Wait: true}); client.Code(err) != undefinedObject {
-		return err
-	}
-	return nil
+	return s.write(ctx, "SELECT pg_drop_replication_slot(slot_name)"+slot)
 }
 
 // position returns up to where a follower has the leader's changes. On the cluster it waits for a commit that a dead command has left
@@ -204,7 +206,7 @@ func (s side) stopLeading(ctx context.Context, name string) error {
 
 // clean removes all that the import has made for itself, and so lets the side take writes.
 func (s side) clean(ctx context.Context, name string) error {
-	drops, err := s.texts(ctx, `SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger WHERE tgname = 'sluice_import_fence'
+	drops, err := s.texts(ctx, dropTriggersSQL+`
 		UNION ALL SELECT 'DROP OWNED BY `+reader+`; DROP ROLE `+reader+`' FROM pg_roles WHERE rolname = '`+reader+`' AND NOT $1`, s.isOld)
 	if err == nil {
 		err = s.stopLeading(ctx, name)

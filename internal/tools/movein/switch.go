@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/follow"
 )
@@ -101,7 +102,10 @@ func (j *job) switchOver(ctx context.Context) error {
 		err = j.save(ctx)
 	}
 	if err == nil {
-		err = j.cluster.QueryRow(ctx, "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'pgoutput')", j.name).Scan(&at)
+		err = j.cluster.write(ctx, "SELECT lsn FROM pg_create_logical_replication_slot("+sqltext.Literal(j.name)+", 'pgoutput')")
+	}
+	if err == nil {
+		err = j.cluster.QueryRow(ctx, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = $1", j.name).Scan(&at)
 	}
 	if err == nil {
 		err = j.old.run(ctx, j.old.setPosition(at))
@@ -109,10 +113,15 @@ func (j *job) switchOver(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, j.letWrite(ctx, j.old))
 	}
-	if err := j.enter(ctx, switched, resumeSQL); client.Code(err) != "" && !passes(err) {
-		return errors.Join(err, j.letWrite(ctx, j.old))
-	} else if err != nil { // it may have committed, so only the next run can tell whether the fence may go
-		return err
+	return j.conclude(ctx, j.old, stopped, switched, resumeSQL)
+}
+
+// conclude enters the phase in which a fenced side no longer leads.
+func (j *job) conclude(ctx context.Context, leader side, stopped time.Time, next phase, with string) error {
+	if err := j.enter(ctx, next, with); client.Code(err) != "" && !passes(err) {
+		return errors.Join(err, j.letWrite(ctx, leader))
+	} else if err != nil { // it may have committed, or do so yet
+		return errors.Join(err, j.letLeaderWrite(ctx))
 	}
 	j.say("writes were stopped for %v", time.Since(stopped).Round(time.Millisecond))
 	return nil
@@ -126,8 +135,5 @@ func (j *job) switchBack(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, j.letWrite(ctx, j.cluster))
 	}
-	if err = j.enter(ctx, returning, ""); err == nil {
-		j.say("writes were stopped for %v", time.Since(stopped).Round(time.Millisecond))
-	}
-	return err
+	return j.conclude(ctx, j.cluster, stopped, returning, "")
 }

@@ -59,14 +59,23 @@ func (s side) write(ctx context.Context, texts ...string) error {
 	return nil
 }
 
-// letWrite undoes a fence after a failure. An interrupt may have ended a connection with a commit under way, and the turn
-// with it. Then this begins anew, since another command may have lifted the fence meanwhile, or switched.
+// liftTime bounds each try at lifting a fence after a failure.
+const liftTime = 30 * time.Second
+
+// letWrite undoes a fence after a failure. An interrupt may have ended a connection with a commit under way, and the turn with it.
 func (j *job) letWrite(ctx context.Context, leader side) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 30*time.Second)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTime)
 	defer cancel()
 	if j.old.run(ctx, "ROLLBACK") == nil && leader.run(ctx, "ROLLBACK") == nil && leader.unfence(ctx) == nil {
 		return nil
 	}
+	return j.letLeaderWrite(ctx)
+}
+
+// letLeaderWrite takes a new turn, and lifts the fence of whichever side leads by then. Another command may have lifted it, or switched.
+func (j *job) letLeaderWrite(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTime)
+	defer cancel()
 	j.old.close()
 	j.cluster.close()
 	again := &job{Options: j.Options}
