@@ -26,7 +26,15 @@ The archive's own secret is refused. Nodes tell clusters apart by nothing else, 
 | The first member, and the others copy it | As before. The shard cannot serve until one copy is complete, since its first commit needs a standby. One machine then sends the data twice, uncompressed. |
 | **All members, and only the first is promoted** | Chosen. The others stand exactly at the fork, and follow as after any failover. It reads the archive three times. A standby site needs the same. |
 
-The price is that the other two hold a state that must never serve. The record's `Served` is the first member's timeline, so the election already calls them outdated, and `accept-loss` is not offered. If the first loses its disk between the release and its first commit, the restore must be made again. Closing that window would take replication before the release, and then rewinds for a first member that begins again.
+At first the other two stayed at the point, in a state that must never serve. One bad page on the first member then [voided the restore](bugs/bad-page-voids-restore.md). These would mend that:
+
+| Option | |
+| --- | --- |
+| Read the first member's files before the release | Done, but alone it only narrows the window. |
+| Restore the one shard again after its release | The other shards' outcome rows have expired by then, and its members have enrolled. |
+| Promote and settle every member | Three histories, and two rewinds in every restore. |
+| Stream from the first member | That needs a term, slots and an election, none of which exist yet. |
+| **Copy its few pieces of WAL to the others, as files** | Chosen. The result is that of a primary that has stopped cleanly beside two standbys. If the first is renewed again with other WAL, the others fetch again, which is rare and needs no rewind. |
 
 ## Kills
 
@@ -36,7 +44,7 @@ Until the release nothing exists that the archive could not give again, and outc
 - The mark says "promoted" before the promotion. A directory with that mark is discarded at the release, since it could win the election.
 - A replaced first member that comes back has other WAL under the same timeline, and could pass for being on its replacement's history. The first version compared only timelines. Each renewal now has a nonce, which the record names.
 - Shard 0's record is written first, both at the beginning and at the release, and attempts only rise. So of two commands one fails, before it has released anything.
-- The record has the moment as it was asked for, so a second run with `latest` keeps its point.
+- The record has the moment as it was asked for, so a second run with `latest` keeps its point, unless the first [was refused](bugs/refused-restore-pins-latest.md).
 - A fetch that is cut short begins again. The base backup is one compressed stream with one checksum.
 
 `restore/machines.py` archived the ticket sale across a split, and restored it onto three network namespaces, with a kill at each of nine stages. The point had prepared transactions with both fates. All seven invariants held, and the witness's commits were exactly a prefix between those acknowledged and those begun before the point. The machine was overloaded, so its two runs had only about 4,500 orders each, and 252 and 2,216 witnesses.

@@ -10,13 +10,18 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/crashpoint"
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-// lookTime bounds a look at how far replay has come.
-const lookTime = 200 * time.Millisecond
+const (
+	// lookTime bounds a look at how far replay has come.
+	lookTime = 200 * time.Millisecond
+	// maxFetches tells this disk's damage from the archive's, which every replay meets.
+	maxFetches = 2
+)
 
 // Member is one node's part in one attempt at a restore. Its work outlasts the calls that begin it.
 type Member struct {
@@ -24,6 +29,7 @@ type Member struct {
 	plan   topology.Restore
 	shard  int
 	server *postgres.Server
+	dialer *link.Dialer
 	// save makes a mark durable.
 	save func(Mark) error
 	// fetched and replayed are only for showing progress.
@@ -43,8 +49,8 @@ type Member struct {
 }
 
 // NewMember takes the mark that a directory has. Once ctx has ended, Close must be called.
-func NewMember(ctx context.Context, plan topology.Restore, shard int, server *postgres.Server, mark Mark, save func(Mark) error) *Member {
-	return &Member{ctx: ctx, plan: plan, shard: shard, server: server, mark: mark, save: save}
+func NewMember(ctx context.Context, plan topology.Restore, shard int, server *postgres.Server, dialer *link.Dialer, mark Mark, save func(Mark) error) *Member {
+	return &Member{ctx: ctx, plan: plan, shard: shard, server: server, dialer: dialer, mark: mark, save: save}
 }
 
 // ID is that of the restore.
@@ -131,11 +137,18 @@ func (m *Member) recover(ctx context.Context, order Order) (Progress, error) {
 
 func (m *Member) recoverAside(patience time.Duration) {
 	err := m.work(m.ctx, func() (err error) {
-		if m.stage() == Fetching {
-			err = timed("fetched from the archive", func() error { return m.fetch(patience) })
-		}
-		if err == nil && m.stage() == Replaying {
-			err = timed("replayed to the point", m.replay)
+		for range maxFetches {
+			if m.stage() == Fetching {
+				if err := timed("fetched from the archive", func() error { return m.fetch(patience) }); err != nil {
+					return err
+				}
+			}
+			if m.stage() != Replaying {
+				return nil
+			}
+			if err = timed("replayed to the point", m.replay); m.stage() != Fetching {
+				break
+			}
 		}
 		return err
 	})
@@ -162,12 +175,24 @@ func (m *Member) replay() error {
 	crashpoint.Reach("restore-replayed")
 	place := m.plan.Place
 	switch {
-	case err == nil && at.Timeline == place.Timeline && at.LSN == place.LSN:
+	case err != nil:
+		return m.startOverIfDamaged(err)
+	case at.Timeline == place.Timeline && at.LSN == place.LSN:
 		return m.reach(Replayed)
-	case err == nil:
-		err = fmt.Errorf("replay ended at %s, in WAL segment %s, and not at %s of timeline %d", at, wal.SegmentName(at.Timeline, at.LSN), place.LSN, place.Timeline)
-	case !postgres.NeedsCopy(err):
-		return err
 	}
-	return errors.Join(err, m.reach(Fetching))
+	return m.startOver(fmt.Errorf("replay ended at %s, in WAL segment %s, and not at %s of timeline %d", at, wal.SegmentName(at.Timeline, at.LSN), place.LSN, place.Timeline))
+}
+
+// startOver gives up the member's data, and returns the reason.
+func (m *Member) startOver(reason error) error {
+	slog.Warn("giving up what was fetched", "reason", reason)
+	m.demote(0)
+	return errors.Join(reason, m.reach(Fetching))
+}
+
+func (m *Member) startOverIfDamaged(err error) error {
+	if postgres.NeedsCopy(err) {
+		return m.startOver(err)
+	}
+	return err
 }

@@ -4,11 +4,11 @@
 //  2. Every member fetches its shard's base backup and WAL, and replays exactly to the point.
 //  3. Each shard's first member is promoted, and finishes what was prepared as the homes' outcome rows say.
 //  4. Once all have, each first member is renewed: it gets the new cluster's passwords, and the old ids expire.
-//  5. Once all are, the command marks the records as done. Only then do members enrol. The first wins the election,
-//     being on a later timeline, and the others follow it from the point.
+//     It then looks for damage in its files, and the other members replay its WAL. From then on any can stand in for it.
+//  5. Once all are renewed, the command marks the records as done. Only then do members enrol.
 //
 // Until then no member holds anything that the archive lacks, and no outcome row changes. So any node and the command
-// may be killed, and any directory emptied: each step gives the same result when it is taken again.
+// may be killed, and any directory emptied or damaged: each step gives the same result when it is taken again.
 package restore
 
 import (
@@ -19,12 +19,13 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/txid"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // Stage is how far a member's directory has come.
 type Stage int
 
-// The stages. Only a shard's first member goes beyond Replayed.
+// The stages. A member counts as Promoted once it may have WAL beyond the point, its own or another's.
 const (
 	Fetching Stage = iota
 	Replaying
@@ -37,7 +38,7 @@ const (
 type Mark struct {
 	ID    string `json:"id"`
 	Stage Stage  `json:"stage"`
-	// Renewal is set once it is Renewed.
+	// Renewal is set once it is Renewed, or takes another's WAL.
 	Renewal topology.Renewal `json:"renewal,omitzero"`
 }
 
@@ -75,19 +76,30 @@ type Prepared struct {
 	Committed bool
 }
 
+// Source is a member that has been renewed.
+type Source struct {
+	// Addr is filled in by the command.
+	Addr    string
+	Renewal topology.Renewal
+	History wal.History
+	End     wal.Position
+}
+
 // A Step is a call that reaches a Member.
 type Step[Request, Response any] struct {
 	method string
 	take   func(*Member, context.Context, Request) (Response, error)
 }
 
-// The steps. All but the first are for a shard's first member.
+// The steps. Those from ListPrepared to Renew are for a shard's first member, and Share is for the others.
 var (
 	Recover      = Step[Order, Progress]{"restore.recover", (*Member).recover}
 	ListPrepared = Step[struct{}, []Prepared]{"restore.prepared", (*Member).listPrepared}
 	Judge        = Step[[]Prepared, []Prepared]{"restore.judge", (*Member).judge}
 	Finish       = Step[[]Prepared, struct{}]{"restore.finish", (*Member).finish}
-	Renew        = Step[struct{}, topology.Renewal]{"restore.renew", (*Member).renew}
+	Renew        = Step[struct{}, Source]{"restore.renew", (*Member).renew}
+	Share        = Step[Source, struct{}]{"restore.share", (*Member).share}
+	readPiece    = Step[piece, []byte]{"restore.piece", (*Member).readPiece}
 )
 
 // Failure is a member's own account of why a step failed. After any other error it has not answered, or is not ready.
@@ -124,6 +136,8 @@ func Serve(mux *link.Mux, find func(id string) (*Member, error)) {
 	Judge.serve(mux, find)
 	Finish.serve(mux, find)
 	Renew.serve(mux, find)
+	Share.serve(mux, find)
+	readPiece.serve(mux, find)
 }
 
 func (s Step[Request, Response]) serve(mux *link.Mux, find func(id string) (*Member, error)) {

@@ -56,13 +56,20 @@ func (m *Member) onPromoted(step func(*primary) error) (err error) {
 	if err == nil {
 		err = step(m.promoted)
 	}
+	if err == nil && m.server.Condemned() { // its answer may rest on that
+		err = m.server.Damage()
+	}
 	if err != nil {
+		err = m.server.Explain(m.ctx, err)
 		m.demote(0)
 	}
-	return err
+	return m.startOverIfDamaged(err)
 }
 
 func (m *Member) promote() error {
+	if mark := m.currentMark(); mark.Stage == Promoted && mark.Renewal.Nonce != "" { // it has a part of another's WAL
+		return m.startOver(errNotReady)
+	}
 	if err := m.reach(Promoted); err != nil {
 		return err
 	}
@@ -71,7 +78,7 @@ func (m *Member) promote() error {
 		return err
 	}
 	if at.Timeline < m.plan.Place.Timeline || at.LSN < m.plan.Place.LSN {
-		return errors.Join(fmt.Errorf("its WAL now ends at %s, before the point", at), m.reach(Fetching))
+		return fmt.Errorf("%w: its WAL now ends at %s, before the point", postgres.ErrDamaged, at)
 	}
 	p := &primary{timeline: at.Timeline + 1}
 	m.promoted = p
@@ -156,9 +163,9 @@ func (m *Member) finish(ctx context.Context, list []Prepared) (none struct{}, er
 	})
 }
 
-// renew makes the shard the new cluster's, and stops it.
-func (m *Member) renew(ctx context.Context, _ struct{}) (topology.Renewal, error) {
-	err := m.untilRenewed(ctx, func(p *primary) error {
+// renew makes the shard the new cluster's, and leaves it a fenced standby.
+func (m *Member) renew(ctx context.Context, _ struct{}) (source Source, err error) {
+	err = m.untilRenewed(ctx, func(p *primary) error {
 		// Its directory may have been replaced since it was asked.
 		if names, err := p.preparedNames(m.ctx); err != nil {
 			return err
@@ -172,11 +179,31 @@ func (m *Member) renew(ctx context.Context, _ struct{}) (topology.Renewal, error
 		m.demote(stopTime)
 		return m.setMark(Mark{ID: m.plan.ID, Stage: Renewed, Renewal: topology.Renewal{Timeline: p.timeline, Nonce: rand.Text()}})
 	})
-	mark := m.currentMark()
-	if err == nil && mark.Stage != Renewed { // another command has had it promoted again
-		err = errNotReady
+	if err != nil {
+		return source, err
 	}
-	return mark.Renewal, err
+	err = m.work(ctx, func() (err error) {
+		source, err = m.vouch()
+		return m.startOverIfDamaged(err)
+	})
+	return source, err
+}
+
+// vouch reads all files. That cannot be done sooner, since a prepared transaction may have locked a catalog.
+func (m *Member) vouch() (source Source, err error) {
+	if m.stage() != Renewed { // another command has had it promoted again
+		return source, errNotReady
+	}
+	source.Renewal = m.currentMark().Renewal
+	if source.End, err = m.server.ReplayAll(m.ctx); err != nil {
+		return source, err
+	} else if source.End.Timeline != source.Renewal.Timeline {
+		return source, fmt.Errorf("%w: its WAL now ends at %s, before its renewal", postgres.ErrDamaged, source.End)
+	}
+	if err = m.server.Vouch(m.ctx); err == nil {
+		source.History, err = m.server.History(source.End)
+	}
+	return source, err
 }
 
 // adopt has every id of the old cluster expire, and sets the passwords that follow from the secret.

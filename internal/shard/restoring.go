@@ -76,7 +76,7 @@ func (n *node) takePart(ctx context.Context, server *postgres.Server, home *home
 	defer stop(nil)
 	var part restoring
 	if record.Restore.Pending() {
-		part.member = restore.NewMember(ctx, record.Restore, n.Shard, server, home.Restore, func(mark restore.Mark) error {
+		part.member = restore.NewMember(ctx, record.Restore, n.Shard, server, n.dialer, home.Restore, func(mark restore.Mark) error {
 			home.Restore = mark
 			return home.save()
 		})

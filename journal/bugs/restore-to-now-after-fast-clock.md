@@ -10,4 +10,6 @@
 
 A stop in the middle of an archive looks like a slow clock that was set right, for which the old answer is the right one. So the first point of each of shard 0's terms now says that the cluster may have been down before it.
 
-**Left.** Points that earlier releases wrote do not say that, so a moment within one of their stops still gets the fast clock's point.
+**Left.** Releases up to 0.5.0 dated each point after the last, so the points that follow a fast clock bear its time, and a restore to an earlier moment misses them. `TestAnOldArchiveOfAClockThatWasFast` in `test/backup` shows it.
+
+Taking each change of shard 0's timeline for a stop would not help, since those points lie after the moment, and so do not pass it. They can be recognised, being a microsecond apart, but only by reading all later points. And if a stop follows, nothing says how far the clock had gone back, so every earlier moment would have to be refused. Such points expire with `--archive-keep`.

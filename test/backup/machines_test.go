@@ -196,11 +196,12 @@ func TestARefusedRestoreLeavesItsNodesReadyForAnother(t *testing.T) {
 	conn.Want("100", countNotes)
 }
 
-// The other members have the old cluster's prepared transactions and passwords.
-func TestNoShardGoesOnWithoutTheMemberThatFinishedItsRestore(t *testing.T) {
-	c := start(t, 1, 1)
+// The other members must not serve the old cluster's prepared transactions or passwords. One shard has been released, and one has not.
+func TestShardsGoOnWithoutTheMembersThatFinishedTheirRestore(t *testing.T) {
+	c := start(t, 2, 1)
+	leaveInDoubt(t, c)
 	c.awaitPoint(t)
-	s := startSite(t, testcluster.Options{Shards: 1, Replicas: 3, CrashPoints: true})
+	s := startSite(t, testcluster.Options{Shards: 2, Replicas: 3, CrashPoints: true})
 	over := s.CrashAt(t, "restore-over")
 	crashed := s.CrashAt(t, "restore-released")
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
@@ -213,7 +214,10 @@ func TestNoShardGoesOnWithoutTheMemberThatFinishedItsRestore(t *testing.T) {
 	// With one member down before it has enrolled, there is no election.
 	testcluster.Eventually(t, "a member's crash", over)
 	s.loseDisk(t, "shard-0-a")
-	s.wantRefusal(t, c.archive, "latest", "restore again onto empty nodes")
+	s.loseDisk(t, "shard-1-a")
+	conn, _ := s.wantRestored(t, c.archive, "latest")
+	conn.Want("committed|4", "SELECT fate, count(*) FROM doubts GROUP BY fate")
+	s.Heal(t)
 }
 
 // Its WAL has the same timeline as its replacement's, and perhaps the same length.

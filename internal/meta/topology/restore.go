@@ -20,7 +20,9 @@ type Restore struct {
 	Postgres int           `json:"postgres"`
 	// Clock is for how long the new cluster counts as having run.
 	Clock time.Duration `json:"clock"`
-	// Renewal is zero until all shards are settled. Then it is that of this shard's first member.
+	// Refused is set, on shard 0, once a run has failed by itself. A later one then looks for its point again.
+	Refused bool `json:"refused,omitempty"`
+	// Renewal is zero until all shards are settled. Then all of this shard's members have it.
 	Renewal Renewal `json:"renewal,omitzero"`
 }
 

@@ -61,3 +61,31 @@ func (s *Server) writeWAL(segment string, offset wal.LSN, piece []byte) error {
 	_, err = file.WriteAt(piece, int64(offset))
 	return errors.Join(err, file.Close())
 }
+
+// History returns that of the log which ends at a position.
+func (s *storage) History(end wal.Position) (wal.History, error) {
+	return s.readHistory(end.System, end.Timeline)
+}
+
+// AddTimelines is Extend for a standby that is at the end of one of another member's earlier timelines. It adds all later ones.
+// Replay turns to a timeline once it finds its history, so those files come last.
+func (s *Server) AddTimelines(after uint64, history wal.History, end wal.Position, read func(end wal.Position, from wal.LSN) ([]byte, error)) error {
+	for i, fork := range history.Forks {
+		to := end
+		if fork.Timeline < after {
+			continue
+		} else if i+1 < len(history.Forks) {
+			to.Timeline, to.LSN = history.Forks[i+1].Timeline, history.Forks[i+1].At
+		}
+		start := wal.Position{Timeline: to.Timeline, LSN: fork.At - fork.At%wal.SegmentSize}
+		if err := s.Extend(start, to.LSN, func(from wal.LSN) ([]byte, error) { return read(to, from) }); err != nil {
+			return err
+		}
+	}
+	for timeline := end.Timeline; timeline > after; timeline-- {
+		if err := s.write(historyFile(timeline), history.File(timeline), true); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
+	steps "github.com/sluicedb/sluice/internal/restore"
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -31,6 +32,8 @@ const (
 	lead = 180 * 24 * time.Hour
 	// pollInterval is the time between two looks at what the command waits for, and askTime bounds one.
 	pollInterval, askTime = 50 * time.Millisecond, 3 * time.Second
+	// noteTime bounds the wait for the meta nodes of a run that has failed.
+	noteTime = 30 * time.Second
 )
 
 // Latest is a moment after every point.
@@ -55,7 +58,7 @@ type Target struct {
 // Run returns the time of the point once every shard serves, and the connection strings of the gateways that do.
 // It waits for nodes that are away.
 //
-// It goes on with the point of an earlier run that had the same archive and moment. Otherwise it begins anew, unless a shard has served.
+// It goes on with the point of an interrupted run that had the same archive and moment. Otherwise it begins anew, unless a shard has served.
 func Run(ctx context.Context, source Source, target Target) (at time.Time, dsns []string, err error) {
 	j := &job{Source: source, Target: target, check: func() error { return nil }}
 	err = j.restore(ctx, j.awaitShards, j.awaitGateways)
@@ -77,11 +80,26 @@ func (j *job) restore(ctx context.Context, further ...step) (err error) {
 	j.topology = topology.NewClient(j.Meta, j.dialer)
 	go j.topology.Run(ctx) //nolint:errcheck // it returns only nil
 	for _, step := range append([]step{j.awaitMeta, j.begin, j.advanceClock, j.restoreShards}, further...) {
-		if err := step(ctx); err != nil {
+		if err := step(ctx); errors.As(err, new(steps.Failure)) {
+			return errors.Join(err, j.noteRefusal(ctx))
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteRefusal keeps a later run from taking this one's point for the latest.
+func (j *job) noteRefusal(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, noteTime)
+	defer cancel()
+	return j.change(ctx, 0, func(_ int, record *topology.Shard) error {
+		if record.Restore.ID != j.plan.ID {
+			return errOvertaken
+		}
+		record.Restore.Refused = true
+		return nil
+	})
 }
 
 type step func(context.Context) error
@@ -99,7 +117,9 @@ type job struct {
 	progress progress
 	// plan is shard 0's, once the restore has begun.
 	plan topology.Restore
-	dsns []string
+	// firsts has the place of the member that settles each shard.
+	firsts []int
+	dsns   []string
 }
 
 // await polls until lacking returns no line for the operator, or an error.
@@ -153,17 +173,18 @@ func (j *job) begin(ctx context.Context) (err error) {
 	}
 	last := records[0].Restore
 	differs := func(record topology.Shard) bool { return record.Restore.ID != last.ID }
-	if last.Archive == j.Archive && last.Asked.Equal(j.Moment) && !slices.ContainsFunc(records, differs) {
-		j.plan = last
-		j.progress.say("Going on with the restore of the point at %s.", archive.Stamp(last.Time))
-		return nil
-	}
-	if slices.ContainsFunc(records, func(record topology.Shard) bool { return !record.Unused() }) {
+	same := last.Archive == j.Archive && last.Asked.Equal(j.Moment) && !slices.ContainsFunc(records, differs)
+	used := slices.ContainsFunc(records, func(record topology.Shard) bool { return !record.Unused() })
+	if same && (used || !last.Refused) {
+		return j.resume(last)
+	} else if used {
 		return errUsed
 	}
 	point, err := j.Archive.Find(j.Moment)
 	if err != nil {
 		return err
+	} else if same && point.Time.Equal(last.Time) {
+		return j.resume(last)
 	}
 	if len(point.Shards) != len(records) {
 		return fmt.Errorf("the point at %s needs `shards: %d`, and the meta nodes have %d: stop all nodes, and start them anew on empty directories",
@@ -190,6 +211,12 @@ func (j *job) begin(ctx context.Context) (err error) {
 	}, func() { crashpoint.Reach("restore-begun") })
 }
 
+func (j *job) resume(plan topology.Restore) error {
+	j.plan = plan
+	j.progress.say("Going on with the restore of the point at %s.", archive.Stamp(plan.Time))
+	return nil
+}
+
 var (
 	errUsed = errors.New("this cluster has already run, and a restore makes a new one: " +
 		"start other nodes on empty directories, the meta nodes too, and the shard nodes with --await-restore")
@@ -198,20 +225,21 @@ var (
 
 // changeAll changes every shard's record. Shard 0's comes first, and so decides between two commands.
 func (j *job) changeAll(ctx context.Context, change func(int, *topology.Shard) error, between func()) error {
-	one := func(ctx context.Context, i int) error {
-		record, err := j.topology.Read(ctx, i)
-		for swapped := false; err == nil && !swapped; {
-			if err = change(i, &record); err == nil {
-				record, swapped, err = j.topology.Swap(ctx, i, record)
-			}
-		}
-		return err
-	}
-	if err := one(ctx, 0); err != nil {
+	if err := j.change(ctx, 0, change); err != nil {
 		return err
 	}
 	between()
-	return onAll(ctx, j.topology.Current().Founded-1, func(ctx context.Context, i int) error { return one(ctx, i+1) })
+	return onAll(ctx, j.topology.Current().Founded-1, func(ctx context.Context, i int) error { return j.change(ctx, i+1, change) })
+}
+
+func (j *job) change(ctx context.Context, i int, change func(int, *topology.Shard) error) error {
+	record, err := j.topology.Read(ctx, i)
+	for swapped := false; err == nil && !swapped; {
+		if err = change(i, &record); err == nil {
+			record, swapped, err = j.topology.Swap(ctx, i, record)
+		}
+	}
+	return err
 }
 
 // advanceClock puts the new cluster's ticks above the old one's.
@@ -226,7 +254,7 @@ func (j *job) advanceClock(ctx context.Context) error {
 	})
 }
 
-// release lets the shards hold elections. Served keeps one from starting with any data but its first member's.
+// release lets the shards hold elections. Served keeps one from starting with data that has not been renewed.
 func (j *job) release(ctx context.Context, renewals []topology.Renewal) error {
 	return j.changeAll(ctx, func(i int, record *topology.Shard) error {
 		if record.Restore.ID != j.plan.ID {

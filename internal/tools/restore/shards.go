@@ -43,6 +43,7 @@ func (j *job) restoreShards(ctx context.Context) error {
 		}
 		renewals, err := j.settle(ctx, layout)
 		if err == nil {
+			crashpoint.Reach("restore-shared")
 			return j.release(ctx, renewals)
 		}
 		if errors.As(err, new(steps.Failure)) {
@@ -58,8 +59,11 @@ func (j *job) restoreShards(ctx context.Context) error {
 }
 
 // recovered has all members recover, and returns how far they are until all have.
+// A member that is renewed already takes the part of the first, which may have lost its data.
 func (j *job) recovered(ctx context.Context) (lacking string, err error) {
 	layout := j.topology.Current()
+	j.firsts = make([]int, layout.Founded)
+	renewed := make([]bool, layout.Founded)
 	var mu sync.Mutex
 	var sum tally
 	var asks errgroup.Group
@@ -75,7 +79,7 @@ func (j *job) recovered(ctx context.Context) (lacking string, err error) {
 		case len(record.Members) < layout.Replicas && lacking == "":
 			lacking = fmt.Sprintf("Waiting for the nodes of shard %d: %d of %d have been started.", i, len(record.Members), layout.Replicas)
 		}
-		for _, member := range record.Members {
+		for k, member := range record.Members {
 			asks.Go(func() error {
 				p, err := steps.Recover.Call(ctx, j.dialer, member.Named(i).Addr, j.plan.ID, order)
 				if errors.As(err, new(steps.Failure)) {
@@ -84,6 +88,9 @@ func (j *job) recovered(ctx context.Context) (lacking string, err error) {
 				mu.Lock()
 				defer mu.Unlock()
 				sum.add(member.Name, p, err)
+				if p.Stage == steps.Renewed && (!renewed[i] || k < j.firsts[i]) {
+					j.firsts[i], renewed[i] = k, true
+				}
 				return nil
 			})
 		}
@@ -111,13 +118,13 @@ func (j *job) settle(ctx context.Context, layout *topology.Map) ([]topology.Rene
 	}
 	// A home's outcome rows do not depend on what it finishes itself, so no shard waits for another's turn.
 	err := onPending(func(ctx context.Context, i int) (err error) {
-		if prepared[i], err = onFirst(ctx, j, i, steps.ListPrepared, struct{}{}); err != nil || len(prepared[i]) == 0 {
+		if prepared[i], err = onMember(ctx, j, i, j.firsts[i], steps.ListPrepared, struct{}{}); err != nil || len(prepared[i]) == 0 {
 			return err
 		}
 		if prepared[i], err = j.judge(ctx, layout, prepared[i]); err != nil {
 			return err
 		}
-		_, err = onFirst(ctx, j, i, steps.Finish, prepared[i])
+		_, err = onMember(ctx, j, i, j.firsts[i], steps.Finish, prepared[i])
 		return err
 	})
 	if err != nil {
@@ -128,7 +135,22 @@ func (j *job) settle(ctx context.Context, layout *topology.Map) ([]topology.Rene
 	j.progress.say("Committed: %d. Rolled back: %d. Writing the shards to disk.", len(committed), len(all)-len(committed))
 	crashpoint.Reach("restore-settled")
 	return renewals, onPending(func(ctx context.Context, i int) (err error) {
-		renewals[i], err = onFirst(ctx, j, i, steps.Renew, struct{}{})
+		renewals[i], err = j.renew(ctx, i, layout.Shards[i].Members)
+		return err
+	})
+}
+
+// renew returns once all of a shard's members have the same renewal.
+func (j *job) renew(ctx context.Context, i int, members []topology.Member) (topology.Renewal, error) {
+	source, err := onMember(ctx, j, i, j.firsts[i], steps.Renew, struct{}{})
+	if err != nil {
+		return source.Renewal, err
+	}
+	source.Addr = members[j.firsts[i]].Named(i).Addr
+	return source.Renewal, onAll(ctx, len(members), func(ctx context.Context, k int) (err error) {
+		if k != j.firsts[i] {
+			_, err = onMember(ctx, j, i, k, steps.Share, source)
+		}
 		return err
 	})
 }
@@ -143,7 +165,7 @@ func (j *job) judge(ctx context.Context, layout *topology.Map, list []steps.Prep
 		if !layout.Record(home).Restore.Pending() {
 			return nil, steps.Failure(fmt.Sprintf("shard %d can no longer tell the outcome of %s: restore again, onto empty nodes", home, theirs[0].Attempt))
 		}
-		if theirs, err = onFirst(ctx, j, home, steps.Judge, theirs); err != nil {
+		if theirs, err = onMember(ctx, j, home, j.firsts[home], steps.Judge, theirs); err != nil {
 			return nil, err
 		}
 		judged = append(judged, theirs...)
@@ -151,10 +173,10 @@ func (j *job) judge(ctx context.Context, layout *topology.Map, list []steps.Prep
 	return judged, nil
 }
 
-// onFirst has a shard's first member take a step. That takes as long as the data is large,
+// onMember has a shard's kth member take a step. That takes as long as the data is large,
 // so it is given up only for a member that has been replaced, or no longer answers other calls.
-func onFirst[Request, Response any](ctx context.Context, j *job, i int, step steps.Step[Request, Response], request Request) (Response, error) {
-	first := j.topology.Current().Shards[i].Members[0].Named(i)
+func onMember[Request, Response any](ctx context.Context, j *job, i, k int, step steps.Step[Request, Response], request Request) (Response, error) {
+	member := j.topology.Current().Shards[i].Members[k].Named(i)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -165,15 +187,15 @@ func onFirst[Request, Response any](ctx context.Context, j *job, i int, step ste
 			case <-time.After(askTime):
 			}
 			asking, stop := context.WithTimeout(ctx, askTime)
-			_, err := steps.Recover.Call(asking, j.dialer, first.Addr, j.plan.ID, steps.Order{Run: j.run, Patience: j.Patience})
+			_, err := steps.Recover.Call(asking, j.dialer, member.Addr, j.plan.ID, steps.Order{Run: j.run, Patience: j.Patience})
 			if stop(); err != nil {
 				cancel(err)
 			}
 		}
 	}()
-	response, err := step.Call(ctx, j.dialer, first.Addr, j.plan.ID, request)
+	response, err := step.Call(ctx, j.dialer, member.Addr, j.plan.ID, request)
 	if err != nil {
-		err = fmt.Errorf("%s: %w", first.Name, err)
+		err = fmt.Errorf("%s: %w", member.Name, err)
 	}
 	return response, err
 }
