@@ -10,4 +10,4 @@
 
 **Cost.** One query for each sequence.
 
-**Test.** `TestAReopenedServerGoesOnFromTheClustersSequences` and `TestAReopeningAfterTheFinishRepeatsNoNumber` in `test/movein`.
+**Test.** `TestAReopenedServerGoesOnFromTheClustersSequences` and `TestAReopeningAfterTheFinishRepeatsNoNumber` in `test/movein`. `TestTheOldServerAcknowledgesNothingAfterASwitch` used to want the values that the cluster had drawn, and now wants the next ones.

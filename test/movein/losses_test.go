@@ -100,7 +100,7 @@ func TestTheOldServerAcknowledgesNothingAfterASwitch(t *testing.T) {
 	refuses()
 	cluster.Want("0", traces)
 	m.must("--reopen")
-	old.Want("11|1|32767; 1; 0", "SELECT nextval('used'), nextval('fresh'), nextval('down'); INSERT INTO t DEFAULT VALUES RETURNING id; "+traces)
+	old.Want("12|2|32765; 1; 0", "SELECT nextval('used'), nextval('fresh'), nextval('down'); INSERT INTO t DEFAULT VALUES RETURNING id; "+traces)
 	old.Want(before, limits)
 	old.Run("SET ROLE app; SELECT lo_create(0)")
 }
