@@ -11,7 +11,9 @@
 
 Only the last was built.
 
-**When.** Each gateway keeps a share of collisions for each set of locked tables, as it does for whole transactions. One deadlock sets it to the top, since all who arrive meanwhile would join the tangle. Conflicts and waits for the order raise it, and about 130 statements that meet nobody end the ordering. A retry after a conflict is always ordered.
+**When.** One deadlock has a gateway order the next 512 such statements on those tables, since all who arrive meanwhile would join the tangle. If another follows soon after, the term grows eightfold. A retry after a conflict is always ordered.
+
+**The first rule fed itself.** It kept the order for as long as statements waited for their turns, and a turn lasted until the commit. A model testing the change showed that after one deadlock 16 strangers with two shard keys in common went from 239 commits a second to 18, for good: they always waited for the turn. Now only deadlocks count, and a turn ends once its statement has its rows. Only a retry at `REPEATABLE READ` keeps it to the end.
 
 **A turn for a shard key is coarser than a row.** Strangers may wait for each other, so the wait must never cost them more than time. It ends after a second without progress, takes no part in the search for deadlocks, and gives no error at `lock_timeout`. A statement that lists no keys queues only behind those with its very text and values. One turn for a whole shard would have put all of a table's writers in single file after one deadlock.
 

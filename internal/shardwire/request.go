@@ -263,6 +263,8 @@ const (
 	Urgent
 	// Unladen says that the attempt keeps no other backend, so that its wait for one closes no cycle.
 	Unladen
+	// Brief, with Orders, gives the Turns back once the branch's next write has its rows.
+	Brief
 )
 
 // Has reports whether any of the given flags is set.

@@ -45,8 +45,11 @@ func TestStatementsOnTheSameKeysStopDeadlocking(t *testing.T) {
 			}
 			all.Wait()
 			s.want(values, fmt.Sprint(sessions*rounds, sessions*rounds, sessions*rounds), "")
-			n := lost() - before
-			if t.Logf("%d attempts were lost for %d commits", n, sessions*rounds); n > sessions*rounds/3 {
+			n, most := lost()-before, sessions*rounds/3
+			if name == "one snapshot" {
+				most += sessions * rounds // PostgreSQL too fails whoever has waited for the rows; the second try keeps its turns
+			}
+			if t.Logf("%d attempts were lost for %d commits", n, sessions*rounds); n > most {
 				t.Fail()
 			}
 		})

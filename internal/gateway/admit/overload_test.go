@@ -47,6 +47,31 @@ func TestALargeClosedLoopWaitsItsTurn(t *testing.T) {
 	})
 }
 
+// Its turn takes eight seconds.
+func TestAClosedLoopWaitsForNearlyTheWholeDelay(t *testing.T) {
+	withDelay(t, patient, func(t *testing.T, s, _ *shard) {
+		s.service = 50 * time.Millisecond
+		if s.loopOver(2560, 4*patient, func(*rand.Rand) *shard { return s }); s.refused > 0 || s.quantile(1) > patient {
+			t.Errorf("%d refused, and the longest took %v", s.refused, s.quantile(1))
+		}
+	})
+}
+
+// The crowd's patience never runs out, as while a stall explains it.
+func TestNoExcuseOutlastsTheLongestWait(t *testing.T) {
+	const sessions, limit = 10_000, longestWait * DefaultMaxDelay
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.service = 50 * time.Millisecond
+		for at := interval; at < 5*limit; at += interval {
+			s.after(at, func() { s.gate.shedding.worn = 0 })
+		}
+		s.loopOver(sessions, 3*limit, func(*rand.Rand) *shard { return s })
+		if s.refused == 0 || s.refused > 3*sessions || s.quantile(1) > limit*3/2 {
+			t.Errorf("%d refused, and the longest took %v", s.refused, s.quantile(1))
+		}
+	})
+}
+
 // Its turn would come after half a minute.
 func TestAClosedLoopTooLargeToWaitIsRefusedSlowly(t *testing.T) {
 	const sessions, limit = 10_000, patient

@@ -16,7 +16,7 @@ func TestSessionsThatShareABadShardAreFreedForTheOthers(t *testing.T) {
 				bad.sleep(pause)
 				return []*shard{bad, sound}[random.IntN(2)]
 			})
-			if rate := len(sound.took) / 16; rate < 2000 || sound.refused > 0 && !overloadsBoth {
+			if rate := len(sound.took) / 16; rate < 2000 || sound.refused > 0 && !overloadsBoth || sound.refused > easyRation*len(sound.took) {
 				t.Errorf("with pauses of %v the sound shard served %d a second, and refused %d", pause, rate, sound.refused)
 			}
 		})

@@ -13,29 +13,15 @@ const (
 	pipelineDistrust, interactiveDistrust = 64, 4096
 	// crowded is the crowding from which a pipeline takes its rows in order at once. That costs a round
 	// trip for each shard, while meeting a busy row costs the work done on all the others.
-	crowded = always / 8
-	always  = 1024
+	crowded = 1024 / 8
 )
-
-// crowding is the recent share of some transactions or statements that met a busy row. A lost race between two notes does no harm.
-type crowding struct{ share atomic.Int32 }
-
-func (c *crowding) high() bool { return c.share.Load() >= crowded }
-
-func (c *crowding) note(met bool) {
-	if was := c.share.Load(); met {
-		c.share.Store(was + (always-was)/64)
-	} else if was > 0 {
-		c.share.Store(was - (was+63)/64)
-	}
-}
 
 // habit counts the commits in a row that needed no snapshot, among transactions with the same
 // first statement. Statements may share one, which only makes them more careful.
 type habit struct {
 	score atomic.Int32
-	// crowding is that of their first attempts.
-	crowding crowding
+	// crowding is the recent share of them, in 1/1024, that met a busy row in their first attempt.
+	crowding atomic.Int32
 	// threshold is the score from which the snapshot is left till later, and distrust the fall after a mistake.
 	threshold, distrust int32
 }
@@ -46,7 +32,7 @@ type habits struct {
 	seed                            maphash.Seed
 	interactive, pipeline, unseeing [4096]habit
 	// lockers is of the statements that lock several keys' rows, by their tables.
-	lockers [1024]crowding
+	lockers [1024]tangle
 }
 
 func newHabits() *habits {
@@ -74,7 +60,7 @@ func (t *Txn) consultHabit(b *Batch) (late, contested bool) {
 		table = &all.pipeline
 	}
 	t.habit = &table[maphash.String(all.seed, b.Statements[0].SQL)%uint64(len(table))]
-	return t.habit.score.Load() >= t.habit.threshold, b.Commit && t.habit.crowding.high()
+	return t.habit.score.Load() >= t.habit.threshold, b.Commit && t.habit.crowding.Load() >= crowded
 }
 
 // consultUnseeing reports whether a transaction that opens with b will probably read nothing once it has written.
@@ -107,8 +93,10 @@ func (t *Txn) noteHabit(committed bool) {
 		return
 	}
 	t.habit = nil
-	if t.core.Tries() == 0 {
-		h.crowding.note(t.core.Collided())
+	if was := h.crowding.Load(); t.core.Collided() {
+		h.crowding.Store(was + (1024-was)/64)
+	} else if was > 0 && t.core.Tries() == 0 {
+		h.crowding.Store(was - (was+63)/64)
 	}
 	read, missed := t.core.Needed()
 	h.note(read || missed && h.threshold == 0, committed)

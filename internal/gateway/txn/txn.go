@@ -72,7 +72,7 @@ type Txn struct {
 	// These are the records of transactions that open as this one did, or nil.
 	habit, unseeing *habit
 	// lockers is that of the last statement, if it locks several keys' rows.
-	lockers *crowding
+	lockers *tangle
 	// active has the Runs with results still on shards or unsent.
 	active []*Run
 	reuse  reuse

@@ -48,6 +48,8 @@ type turns struct {
 	// single are those that the running Request took for just one statement, and taken counts all that it has dealt with.
 	single []shardwire.Row
 	taken  int
+	// brief are those that it has only until its next write.
+	brief []shardwire.Row
 	// laden and urgent are as for a turn, and waited says that it has had to wait for one.
 	laden, urgent, waited bool
 	// contested is the one with the longest queue of those that it waited for.
@@ -156,6 +158,9 @@ func (c *Core) grant(b *Branch, row shardwire.Row) {
 	case b.Request.Flags.Has(shardwire.Guessed):
 		own.ahead = append(own.ahead, row)
 		own.aheadUntil = c.now + guessLease
+		if b.Request.Flags.Has(shardwire.Brief) {
+			own.brief = append(own.brief, row)
+		}
 	}
 }
 
@@ -275,7 +280,7 @@ func (c *Core) leaveTurns(b *Branch) {
 	for _, row := range own.held {
 		c.pass(row)
 	}
-	own.held, own.ahead, own.single = own.held[:0], nil, nil
+	own.held, own.ahead, own.single, own.brief = own.held[:0], nil, nil, nil
 }
 
 // returnTurn gives back a turn whose row b has not locked.
@@ -284,7 +289,19 @@ func (c *Core) returnTurn(b *Branch, row shardwire.Row) {
 	own.held = without(own.held, row)
 	own.ahead = without(own.ahead, row)
 	own.single = without(own.single, row)
+	own.brief = without(own.brief, row)
 	c.pass(row)
+}
+
+// endOrder follows a Request that has ended well. From here on PostgreSQL's locks keep the order, and let strangers pass.
+func (c *Core) endOrder(b *Branch) {
+	if len(b.turns.brief) == 0 || b.Request.Flags.Has(shardwire.Hold) {
+		return
+	}
+	locked := slices.ContainsFunc(b.Request.Statements, func(s shardwire.Statement) bool { return s.MayLockRows() })
+	for locked && len(b.turns.brief) > 0 {
+		c.returnTurn(b, b.turns.brief[0])
+	}
 }
 
 // keepsFromTurn reports whether other waits for one of b's turns.

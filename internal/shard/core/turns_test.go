@@ -54,3 +54,14 @@ func TestAWaitForOrderEndsByItselfAndClosesNoCycle(t *testing.T) {
 	r.pass(ordering.LockTimeout)
 	waiter.run().expect(shardwire.None)
 }
+
+func TestABriefTurnEndsWithItsStatement(t *testing.T) {
+	r := newRig(t, 64)
+	ordering := shardwire.Request{Flags: shardwire.Guessed | shardwire.Orders | shardwire.Brief, Turns: []shardwire.Row{7}}
+	holder := r.client().send(ordering).run()
+	stranger := r.client().send(ordering)
+	holder.send(shardwire.Request{}, read(accounts, 1)).run()
+	stranger.expectWaiting()
+	holder.send(shardwire.Request{}, update(1)).run()
+	stranger.run().expect(shardwire.None)
+}

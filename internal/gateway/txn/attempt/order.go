@@ -58,18 +58,14 @@ func (b *Batch) orderTurns() (turns []turn) {
 }
 
 // PlanOrder comes before the Send of a Batch that is Unordered, and reports whether the attempt should first Queue.
-// It does if such statements are crowded, or if its last try has lost a conflict.
-func (a *Attempt) PlanOrder(b *Batch, crowded bool) bool {
+// It does if such statements are tangled, or if its last try has lost a conflict.
+func (a *Attempt) PlanOrder(b *Batch, tangled bool) bool {
 	h := &a.history
 	engaged := len(a.outer) > 0 || a.view.anchor == locking || slices.ContainsFunc(a.streams, func(s *Stream) bool { return s.busy() || s.held })
 	reserved := !a.started && h.toReserve != nil // the turns' holders may be waiting for that
-	if !crowded && !h.contended || engaged || reserved || a.failure != nil || a.level == Bare || a.options.ReadOnly {
+	if !tangled && !h.contended || engaged || reserved || a.failure != nil || a.level == Bare || a.options.ReadOnly {
 		return false
 	}
 	h.toTake, h.toReserve, h.guessed, h.ordering = inOrder(b.orderTurns()), nil, true, true
-	h.waited = false
 	return h.toTake != nil
 }
-
-// Queued reports whether the last such Queue has had to wait.
-func (a *Attempt) Queued() bool { return a.history.waited }

@@ -54,8 +54,8 @@ type history struct {
 	toReserve []sighting
 	guessed   bool
 	queued    bool
-	// ordering says that the turns are those of PlanOrder, and waited that one of them was busy.
-	ordering, waited bool
+	// ordering says that the turns are those of PlanOrder.
+	ordering bool
 }
 
 // turn is a row's place in the one order in which attempts queue for several.
@@ -97,7 +97,6 @@ func (h *history) ask(s *Statement) {
 func (a *Attempt) noteContention(c *Call, done *shardwire.Done) {
 	h, row := &a.history, turn{c.shard, done.Row}
 	if c.request.Flags.Has(shardwire.Orders) {
-		h.waited = true
 		return
 	}
 	a.collided = true
@@ -238,7 +237,8 @@ func (a *Attempt) takeNextTurns() error {
 		r.Flags |= shardwire.Guessed
 	}
 	if h.ordering {
-		r.Flags |= shardwire.Orders
+		// One that has lost a conflict keeps them to its end, or the next in line would take its snapshot too early.
+		r.Flags |= shardwire.Orders | shardwire.If(!h.contended || a.options.Level == ReadCommitted, shardwire.Brief)
 	}
 	h.queued = true
 	shard := h.toTake[0].shard
