@@ -143,6 +143,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and how far is the limit? |
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
+| | [compared-copies](compared-copies.md) | What keeps a reference table's copies equal when the planner is wrong? |
 | | [exact-values](exact-values.md) | How does a value stay the same between shards? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [promises](promises.md) | What did clients that share no code with Sluice find? |

@@ -129,6 +129,9 @@ BEGIN
   IF written && '{pg_seclabel, pg_trigger, pg_attribute}' THEN
     PERFORM pg_sluice.watch_shard_keys(touched);
   END IF;
+  IF written && '{pg_seclabel, pg_index, pg_attribute}' THEN
+    PERFORM pg_sluice.watch_copies(touched);
+  END IF;
   PERFORM pg_sluice.guard_placement(touched, written), pg_sluice.bind_stored(touched, written, upgrading), pg_sluice.make_stand_ins(touched, written),
     pg_sluice.serve_owners(touched, written), pg_sluice.watch_publications(touched, written);
 END $$;

@@ -215,8 +215,8 @@ BEGIN
   IF c.relhasrules OR c.relkind IN ('v', 'm') OR has.policies <> '{}' THEN
     d := d || pg_sluice.describe_reads(c, has.policies);
   END IF;
-  -- Each distributed table has one trigger, which no description tells of.
-  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgfoid NOT IN ('pg_sluice.evict'::regproc, 'sluice.misplaced'::regproc)) THEN
+  -- Distributed and reference tables have triggers that no description tells of.
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgfoid NOT IN ('pg_sluice.evict'::regproc, 'sluice.misplaced'::regproc, 'pg_sluice.sums_copies'::regproc)) THEN
     d := d || pg_sluice.describe_triggers(target);
     has.computes := true;
     -- A key's entries that are made anew are in a new table, which an older snapshot finds empty.

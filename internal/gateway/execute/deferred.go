@@ -55,6 +55,7 @@ func (d deferrals) needTurns(shards []int) bool {
 
 // CheckDeferred must come before a commit. It fires the deferred triggers, and checks the deferred
 // constraints that span shards. Either would stop the commit otherwise. The triggers' calls may defer further checks.
+// Last, it compares the copies of reference tables.
 func (x *Executor) CheckDeferred(env *Env) error {
 	if env.First != nil && env.Catalog.Private && env.Catalog.Version == env.First.Version { // only its own DDL has come since
 		env.First = env.Catalog
@@ -71,7 +72,7 @@ func (x *Executor) CheckDeferred(env *Env) error {
 			return err
 		}
 	}
-	return nil
+	return env.compareCopies()
 }
 
 // fireTriggers fires the deferred triggers, in turn with the checks that they could affect. Within them the keys are still deferred.

@@ -121,7 +121,7 @@ func (r *Run) send(b txn.Batch) (err error) {
 	if r.noteSent(r.parts); r.keyWrites == nil && r.session.deferring != nil && !r.env.txn.Started() {
 		r.session.deferring = nil // those were an earlier attempt's
 	}
-	if r.keyWrites != nil || len(r.session.deferring) > 0 {
+	if r.env.noteCopyWrites(r.parts); r.keyWrites != nil || len(r.session.deferring) > 0 || r.env.writesCopies() {
 		b.Commit, b.Followed = false, true
 	}
 	r.batch, err = r.env.txn.send(b)

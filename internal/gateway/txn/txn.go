@@ -84,6 +84,8 @@ type Txn struct {
 	returnPass func()
 	// tenure is nil unless the attempt has intents.
 	tenure *intent.Tenure
+	// copies has the shards of NoteCopyWrite.
+	copies map[int]bool
 
 	interrupt atomic.Pointer[error]
 	// troubled says that a call of this attempt may have failed.
@@ -108,6 +110,7 @@ func (t *Txn) Begin(o Options) {
 	_ = t.Rollback() // the caller has ended the last one, and dealt with this error
 	t.begun, t.options = o, o
 	t.habit, t.lockers, t.reuse = nil, nil, reuse{}
+	clear(t.copies)
 	t.troubled.Store(false)
 	t.mu.Lock()
 	defer t.unlockOwn()
