@@ -93,8 +93,12 @@ func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
 	// A new queue that grows fast may be the start of an overload, which takes longer to judge.
 	sudden := l.pressed < 3*strainLag && arrived > 1.5*l.record && l.overdue(delay/2)
 	hurried := s.phase == surging || s.phase == refusing && l.overdue(delay)
-	// Once waiters give up, the oldest are about to, and would take a backend only to be cancelled there.
-	l.forsaken = max(l.forsaken-1, 0)
+	// Once many give up, the oldest are about to, and would take a backend only to be cancelled there.
+	const fading, many = 0.25, 0.2
+	if l.forsaken = max(l.forsaken-1, 0); l.gaveUp*fading > many*max(l.rate, fading) {
+		l.forsaken = lifetime
+	}
+	l.gaveUp *= 1 - fading
 	l.newestFirst = (hurried || sudden) && !l.overdue(longWait*delay) || l.forsaken > 0
 }
 

@@ -26,7 +26,8 @@ type line struct {
 	// Each session waits in at most one place, so the limit on sessions bounds the queues.
 	queue, retries []*Place
 	newestFirst    bool
-	// forsaken counts down the intervals since a waiter gave up.
+	// gaveUp is a fading count of the waiters that have given up, and forsaken counts down the intervals since those were many.
+	gaveUp   float64
 	forsaken int
 	// short is how many may wait during refusals.
 	short int

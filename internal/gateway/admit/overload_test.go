@@ -179,6 +179,32 @@ func TestACrowdOfReadsWaitsAtTheGateBeforeCongestionShows(t *testing.T) {
 	})
 }
 
+// Served from the wrong end, some of the loop would wait for as long as the impatient client stays.
+func TestOneImpatientClientChangesNobodysTurn(t *testing.T) {
+	withShards(t, func(t *testing.T, s, _ *shard) {
+		s.service = 100 * time.Millisecond
+		for at := 3 * time.Second; at < 15*time.Second; at += interval {
+			s.after(at, func() {
+				var place Place
+				s.after(interval, func() {
+					if place.Forsake(); place.queue != nil {
+						verdict := place.verdict
+						place.Leave()
+						s.tell(verdict, context.DeadlineExceeded)
+					}
+				})
+				s.group().Go(func() {
+					_, _ = s.enter(&place, 0, New)
+					place.Leave()
+				})
+			})
+		}
+		if s.loopOver(200, 20*time.Second, func(*rand.Rand) *shard { return s }); s.quantile(1) > 3*time.Second {
+			t.Errorf("the longest took %v", s.quantile(1))
+		}
+	})
+}
+
 // Too few wait for any to be refused. Each gives up after a second, at the gate or on the shard.
 func TestAnOverloadWhoseClientsGiveUpKeepsItsGoodput(t *testing.T) {
 	const timeout, lasting = time.Second, 20 * time.Second

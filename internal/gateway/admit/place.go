@@ -56,7 +56,8 @@ func (p *Place) Leave() {
 	*p = Place{refusedIn: p.refusedIn}
 }
 
-// Forsake says that the client has given up, by a timeout, a cancel or a hang-up. That counts if most of its time went in the queue.
+// Forsake says that the client has given up, by a timeout, a cancel or a hang-up. That counts if most of its time went in the queue,
+// unless others there have shown far more patience.
 func (p *Place) Forsake() {
 	g := p.gate
 	if g == nil {
@@ -64,8 +65,8 @@ func (p *Place) Forsake() {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.awaited != nil && (p.until.IsZero() || p.until.Sub(p.since) > time.Since(p.until)) {
-		p.awaited.forsaken = lifetime
+	if l := p.awaited; l != nil && (p.until.IsZero() || p.until.Sub(p.since) > time.Since(p.until)) && !l.overdue(2*time.Since(p.since)) {
+		l.gaveUp++
 	}
 }
 

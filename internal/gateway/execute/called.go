@@ -185,18 +185,44 @@ func (c *calling) lateLocks(env *Env, answer *calls.Answer, s Statement, q *plan
 	if outer != nil {
 		written = outer.CodeWrites
 	}
-	locks := q.LockLate(len(s.ParamTypes), written, false)
+	locks, watched := q.LockLate(len(s.ParamTypes), written, false), written
+	if locks != nil && locks.Singly && locks.Joins {
+		if refused, err := c.refusesPlaces(env, locks.Rows, s.ParamTypes); err != nil {
+			return nil, err
+		} else if refused {
+			watched = ""
+			locks = q.LockLate(len(s.ParamTypes), watched, false)
+		}
+	}
 	if locks != nil && locks.Rights != nil {
 		if granted, err := (&Run{x: c.run.x, session: env, env: *env}).askRights(locks.Rights); err != nil {
 			return nil, err
 		} else if !granted {
-			locks = q.LockLate(len(s.ParamTypes), written, true)
+			locks = q.LockLate(len(s.ParamTypes), watched, true)
 		}
 	}
 	if locks != nil && locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {
 		return nil, nil
 	}
 	return locks, nil
+}
+
+// refusesPlaces reports whether a query that asks for its rows' places cannot run, as if it joins across shards.
+func (c *calling) refusesPlaces(env *Env, sql string, paramTypes []uint32) (bool, error) {
+	x := c.run.x
+	p, err := x.called.Plan(env.Context, env.Catalog, env.callersPath(), sql)
+	if err != nil {
+		return false, err
+	}
+	shape, err := x.shape(env, p, paramTypes)
+	if err != nil {
+		return false, err
+	}
+	_, err = p.Statement.(*plan.Query).Spread(env.Context, prober{describer{x, env, p, shape}}, plan.Caller{ParamTypes: shape.ParamTypes})
+	if err != nil && sqlerr.From(err).Code == sqlerr.CodeUnsupported {
+		return true, nil
+	}
+	return false, err
 }
 
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.

@@ -26,6 +26,8 @@ type LateLocks struct {
 	Reads shardwire.Tables
 	// Singly says that Lock skips a row which the transaction has written since Rows, and so must be given one at a time.
 	Singly bool
+	// Joins says that it has several tables.
+	Joins bool
 	// Rights are those that the two take beyond the query's own.
 	Rights []physical.Right
 }
@@ -70,6 +72,7 @@ func (q *Query) LockLate(parameters int, written shardwire.Tables, restricted bo
 			l.Reads.Add(s.catalog.Roots(table.Relation.OID))
 		}
 	}
+	l.Joins = len(a.bound.Tables) > 1
 	lock := tree.Clone(rows)
 	listed := func(value *pg.Node) *pg.Node {
 		l.Keys++

@@ -112,20 +112,28 @@ func TestRetryTakesItsRowsInOrderAndDecidesWhereItWaited(t *testing.T) {
 
 func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 	for name, c := range map[string]struct {
+		losers  []Statement
 		opening Statement
 		want    int
-	}{"the same statement": {update(0, 4), 1}, "a new key": {update(0, 3), 1}, "another statement": {sweep(0), 0}} {
+	}{
+		"the same statement": {[]Statement{update(0, 4)}, update(0, 4), 1},
+		"a new key":          {[]Statement{update(0, 4)}, update(0, 3), 0},
+		"a third key":        {[]Statement{update(0, 4), update(0, 3)}, update(0, 2), 1},
+		"another statement":  {[]Statement{update(0, 4), update(0, 3)}, sweep(0), 0},
+	} {
 		s := newScript(t, ReadCommitted)
-		s.PlanTurns(&Batch{Statements: []Statement{update(0, 4)}}, false)
-		s.ran(update(0, 4))
-		s.batch(update(1, 5))
-		s.answer(1, shardwire.Done{Failure: shardwire.Conflict, Row: 5})
-		s.Abort(ErrEnded)
-		s.leave()
-		s.GiveUp()
 		age := s.history.age
-		s.now += time.Second
-		s.Begin(&s.given)
+		for _, first := range c.losers {
+			s.PlanTurns(&Batch{Statements: []Statement{first}}, false)
+			s.ran(first)
+			s.batch(update(1, 5))
+			s.answer(1, shardwire.Done{Failure: shardwire.Conflict, Row: 5})
+			s.Abort(ErrEnded)
+			s.leave()
+			s.GiveUp()
+			s.now += time.Second
+			s.Begin(&s.given)
+		}
 		if shards := s.PlanTurns(&Batch{Statements: []Statement{c.opening}}, false); len(shards) != c.want || s.history.age != age {
 			t.Errorf("a transaction that opens with %s queues on shards %v, at age %d after %d", name, shards, s.history.age, age)
 		}

@@ -30,6 +30,9 @@ type history struct {
 	until time.Duration
 	// asked has the rows that any attempt has named. fought has those over which it, or the run before it, has lost.
 	asked, fought []turn
+	// lostBefore has those that runs with other keys have lost, and doubtful says that fought is all from those.
+	lostBefore []turn
+	doubtful   bool
 	// contended says that the last attempt ended in a conflict or a deadlock.
 	contended bool
 	// cautious rules out the shortcuts that rely on a retry.
@@ -83,7 +86,8 @@ func (h *history) begin(env Env) {
 	h.age, _ = env.Oracle()
 	if last.restarted {
 		h.age, h.opening = last.age, last.opening
-		h.fought, h.altered, h.crashes, h.defaults = last.fought, last.altered, last.crashes, last.defaults
+		h.fought, h.lostBefore = last.fought, last.lostBefore
+		h.altered, h.crashes, h.defaults = last.altered, last.crashes, last.defaults
 	}
 }
 
@@ -124,6 +128,13 @@ func openingOf(s *Statement) opening {
 	return o
 }
 
+// doubtLostRows is for a run with other keys, which in a pool is another request. It keeps the rows that are lost whatever the keys.
+func (h *history) doubtLostRows() {
+	lost := h.fought
+	h.fought = slices.DeleteFunc(slices.Clone(lost), func(t turn) bool { return !slices.Contains(h.lostBefore, t) })
+	h.lostBefore, h.doubtful = lost, true
+}
+
 // PlanTurns comes before an attempt's first Send, and returns the shards on which it should first Queue, if any.
 // A retry takes all its rows, one shard after another and before its snapshot, so it can neither deadlock nor
 // conflict over them. So does a whole transaction that is likely to be contested. A rerun can only guess: it takes those that it lost.
@@ -132,9 +143,10 @@ func (a *Attempt) PlanTurns(b *Batch, contested bool) (shards []int) {
 	if h.tries == 0 && !b.Commit {
 		opening := openingOf(&b.Statements[0])
 		if opening.text != h.opening.text {
-			h.fought = nil
+			h.fought, h.lostBefore = nil, nil
 		}
 		if opening != h.opening {
+			h.doubtLostRows()
 			h.opening, h.altered, h.crashes, h.defaults = opening, false, 0, 0
 		}
 	}
@@ -235,6 +247,9 @@ func (a *Attempt) takeNextTurns() error {
 	}
 	if h.guessed {
 		r.Flags |= shardwire.Guessed
+	}
+	if h.guessed && h.doubtful {
+		r.Flags |= shardwire.Orders // so that a wrong guess fails nothing
 	}
 	if h.ordering {
 		// One that has lost a conflict keeps them to its end, or the next in line would take its snapshot too early.
