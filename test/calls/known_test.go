@@ -28,8 +28,8 @@ func TestALoopOverALockingJoinUpdatesItsRows(t *testing.T) {
 	s.RunEach(`CREATE TABLE orders (id int PRIMARY KEY, account int, done bool); SELECT create_distributed_table('orders', 'id')`,
 		"INSERT INTO orders SELECT row_number() OVER (ORDER BY id DESC), id FROM accounts",
 		`DO $$ DECLARE r record; BEGIN FOR r IN SELECT o.id, o.account FROM orders o JOIN accounts a ON a.id = o.account ORDER BY o.id FOR UPDATE LOOP
-			UPDATE orders SET done = true WHERE id = r.id; UPDATE accounts SET balance = -1 WHERE id = r.account; END LOOP; END $$`)
-	if left := s.Int("SELECT (SELECT count(*) FROM orders WHERE done IS NULL) + (SELECT count(*) FROM accounts WHERE balance <> -1)"); left != 0 {
+			UPDATE orders SET done = true WHERE id = r.id; UPDATE accounts SET balance = 7 WHERE id = r.account; END LOOP; END $$`)
+	if left := s.Int("SELECT (SELECT count(*) FROM orders WHERE done IS NULL) + (SELECT count(*) FROM accounts WHERE balance <> 7)"); left != 0 {
 		t.Errorf("%d rows were left out", left)
 	}
 }
