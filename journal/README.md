@@ -145,6 +145,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | | [compared-copies](compared-copies.md) | What keeps a reference table's copies equal when the planner is wrong? |
 | | [exact-values](exact-values.md) | How does a value stay the same between shards? |
+| | [cost-of-level-9](cost-of-level-9.md) | What did the fixes of level 9 cost the main job? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [promises](promises.md) | What did clients that share no code with Sluice find? |
 | | [last-check](last-check.md) | Do the promises hold on the last commit? |

@@ -110,7 +110,7 @@ var plantedBugs = []plantedBug{{
 	twoShards, []history.Check{history.Copies},
 }, {
 	"a statement that waited for a table's lock goes on under the new schema",
-	"internal/shard/core/schema.go", "if r.Schema == 0 || r.Schema == c.version() ||", "if true ||",
+	"internal/shard/core/schema.go", "if r.Schema == 0 || r.Schema == c.version() {", "if true {",
 	"--shards 2 --replicas 1 --faults none --duration 15s", []history.Check{history.Schema},
 }, {
 	"ROLLBACK TO undoes nothing",
