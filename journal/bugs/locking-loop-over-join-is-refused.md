@@ -6,6 +6,6 @@
 
 **Cause.** To skip rows that the code has written, the query asks for their places, which no join across shards can carry.
 
-**Fix.** Such a join goes without, so it belongs to the open [cursor-in-code-repeats-rows](cursor-in-code-repeats-rows.md).
+**Fix.** Such a join goes without, so it belongs to the open cursor-in-code-repeats-rows.
 
 **Test.** `TestALoopOverALockingJoinUpdatesItsRows` in `test/calls`.
