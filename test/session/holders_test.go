@@ -77,6 +77,79 @@ func TestWaitersForALockAreNotItsHolders(t *testing.T) {
 	all.Wait()
 }
 
+func TestWaitersWithinAQueryKeepNoBackend(t *testing.T) {
+	const waiters = 40
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, ShardFlags: []string{"--max-backends=4"}})
+	holder, other := c.Session(t, 0), c.Session(t, 0)
+	holder.RunEach("create table jobs (id int); select create_distributed_table('jobs', 'id'); create table log (n int)", "insert into jobs values (7)")
+	const claim = "select pg_advisory_lock(id) from jobs"
+	holder.Run(claim)
+	for timeout, code := range map[string]string{"lock_timeout": "55P03", "statement_timeout": "57014"} {
+		other.Fails(code, fmt.Sprintf("set local %s = '50ms'; %s", timeout, claim))
+	}
+	other.RunEach("begin; insert into log values (0); savepoint s; set local lock_timeout = '50ms'")
+	other.Fails("55P03", claim)
+	other.RunEach("rollback to s; commit", "truncate log")
+	other.Fails("55P03", "begin; savepoint s; set local lock_timeout = '50ms'; "+claim)
+	other.RunEach("rollback to s", "select from log", "commit")
+
+	var all sync.WaitGroup
+	for i := range waiters {
+		s := c.Session(t, 0)
+		s.Run("set sluice.retry_timeout = '1ms'")
+		all.Go(func() {
+			for _, sql := range []string{[]string{claim, "select pg_advisory_lock(7), now()"}[i%2], "insert into log select count(*) from log", "select pg_advisory_unlock_all()"} {
+				if _, err := s.Try("%s", sql); err != nil {
+					t.Error(sql, err)
+				}
+			}
+		})
+		holder.Await(fmt.Sprint(i+1), "select count(*) from pg_locks where objid = 7 and not granted")
+	}
+	other.RunEach("begin", "insert into log values (0)", "commit")
+	holder.RunEach("insert into log values (1)", "select pg_advisory_unlock(7)")
+	all.Wait()
+	holder.Want(fmt.Sprint(waiters+2), "select count(distinct n) from log")
+
+	// A waiter whose job has gone meanwhile keeps no lock.
+	holder.Run(claim)
+	all.Go(func() {
+		if _, err := other.Try(claim); err != nil {
+			t.Error(err)
+		}
+	})
+	holder.Await("1", "select count(*) from pg_locks where objid = 7 and not granted")
+	holder.RunEach("update jobs set id = 8", "select pg_advisory_unlock(7)")
+	all.Wait()
+	holder.Want("t|f", "select pg_try_advisory_lock(7), pg_try_advisory_lock(8)")
+	other.Want("t|f", "select pg_advisory_unlock(8), pg_advisory_unlock(8)")
+}
+
+// Those that cannot be replayed keep their backends, so their number is bounded.
+func TestWaitersWithinAQueryAfterAResult(t *testing.T) {
+	const parked, wait = 32, "select pg_advisory_lock(7851), pg_advisory_unlock(7851)"
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	holder := c.Session(t, 0)
+	holder.Run("select pg_advisory_lock(7851)")
+	var all sync.WaitGroup
+	for range parked {
+		s := c.Session(t, 0)
+		s.Run("begin isolation level read committed; select 1")
+		all.Go(func() {
+			if _, err := s.Try(wait); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	holder.Await(fmt.Sprint(parked), "select count(*) from pg_locks where objid = 7851 and not granted")
+	late := c.Session(t, 0)
+	late.Run("set lock_timeout = '10s'; begin isolation level read committed; select 1")
+	_, err := late.Try(wait)
+	testcluster.KnownBug(t, "late-lock-waiters-keep-backends", testcluster.SQLState(err) == "40001")
+	holder.Run("select pg_advisory_unlock(7851)")
+	all.Wait()
+}
+
 func TestATryBesideALockOfTheSameStatement(t *testing.T) {
 	s := connect(t, 0)
 	s.Want("t|t", "select pg_try_advisory_lock(7901), pg_try_advisory_xact_lock(7902)")

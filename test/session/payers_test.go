@@ -58,6 +58,10 @@ func pgxDriver(t *testing.T, dsn string) driver {
 			if conn, err = pgx.Connect(t.Context(), dsn); err != nil {
 				return "-", "lost"
 			}
+			if conn.Ping(t.Context()) != nil { // the first id comes with the first answer
+				_, conn = conn.Close(t.Context()), nil
+				return "-", "lost"
+			}
 		}
 		words, ctx := strings.Fields(command), t.Context()
 		noted, answer = conn.PgConn().ParameterStatus("sluice.transaction_id"), "ok"

@@ -79,7 +79,7 @@ type till struct {
 
 // The drivers have their default settings, and use TLS. The payers' commands are described in payers_test.go.
 func TestFiveDriversPayExactlyOnce(t *testing.T) {
-	shop := &till{Cluster: testcluster.Start(t, testcluster.Options{Shards: 2, GatewayFlags: []string{"--greeting-id=true"}})}
+	shop := &till{Cluster: testcluster.Start(t, testcluster.Options{Shards: 2})}
 	shop.dsn.Store(&shop.DSNs()[0])
 	shop.Session(t, 0).Run("create table payments (k int); select create_distributed_table('payments', 'k')")
 	for _, name := range []string{"pgx", "JDBC", "psycopg", "asyncpg", "node-postgres"} {

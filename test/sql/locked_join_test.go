@@ -107,10 +107,20 @@ func TestLocksThatCouldReachTooFarAreRefused(t *testing.T) {
 
 func TestAnOrderedSearchTakesOneAdvisoryLock(t *testing.T) {
 	dial := clusterShop(t, "advised_tasks")
+	tied := dial()
+	tied.Run("CREATE VIEW sorted_tasks AS SELECT * FROM tasks ORDER BY id")
+	// One more row shows that the ties have ended.
+	tied.Want("0; 0", "SELECT id / 3 FROM tasks WHERE pg_try_advisory_lock(7710, id) ORDER BY 1 FETCH FIRST 1 ROW WITH TIES")
+	tied.Want("3", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = 7710")
+	tied.Run("SELECT pg_advisory_unlock_all()")
 	for _, query := range []string{
 		"SELECT id FROM tasks WHERE pg_try_advisory_lock(7711, id) ORDER BY id LIMIT 1",
 		"SELECT t.id FROM tasks t JOIN buyers b ON b.id = t.buyer WHERE pg_try_advisory_xact_lock(7712, t.id) AND state <> 'none' ORDER BY 1 LIMIT 1",
 		"WITH next AS (SELECT id FROM tasks WHERE pg_try_advisory_xact_lock(7713, id) ORDER BY -id DESC LIMIT 1) TABLE next",
+		"SELECT id FROM (SELECT * FROM tasks ORDER BY id) t WHERE pg_try_advisory_lock(7714, id) LIMIT 1",
+		"SELECT id FROM (SELECT * FROM (SELECT * FROM tasks ORDER BY id) u) t WHERE state <> 'none' AND pg_try_advisory_xact_lock(7715, id) LIMIT 1",
+		"WITH t AS (SELECT * FROM tasks ORDER BY id) SELECT id FROM t WHERE pg_try_advisory_lock(7716, id) LIMIT 1",
+		"SELECT id FROM sorted_tasks WHERE pg_try_advisory_lock(7717, id) LIMIT 1",
 	} {
 		workers := []client{dial(), dial(), dial()}
 		for i, c := range workers {
@@ -120,6 +130,15 @@ func TestAnOrderedSearchTakesOneAdvisoryLock(t *testing.T) {
 			c.RunEach("ROLLBACK", "SELECT pg_advisory_unlock_all()")
 		}
 	}
+}
+
+func TestAClaimThatIsNeverReached(t *testing.T) {
+	dial := clusterShop(t, "unreached_claims")
+	c, other := dial(), dial()
+	c.Run("BEGIN; SELECT (SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) LIMIT 0")
+	_, err := other.Try("SELECT FROM tasks WHERE id = 1 FOR UPDATE NOWAIT")
+	testcluster.KnownBug(t, "unreached-claim-locks-its-row", testcluster.SQLState(err) == "55P03")
+	c.Run("ROLLBACK")
 }
 
 func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {

@@ -34,6 +34,8 @@ import (
 const (
 	// maxHolders is how many of a gateway's sessions may hold locks at once. Each takes one of the backends that shard 0 has for that.
 	maxHolders = 32
+	// maxParked is how many of them may wait within a statement, which keeps one of shard 0's backends for clients.
+	maxParked = 32
 	// maxLocks is how many different locks a session may hold. PostgreSQL's lock table is shared by all.
 	maxLocks = 1024
 
@@ -84,12 +86,22 @@ func (l Lock) keys() []string { return strings.Split(strings.ReplaceAll(l.Key, "
 type Keeper struct {
 	txns    *txn.Manager
 	holders atomic.Int32
+	parked  atomic.Int32
 	queues  queues
 }
 
 // NewKeeper returns a Keeper.
 func NewKeeper(txns *txn.Manager) *Keeper {
 	return &Keeper{txns: txns, queues: queues{byLock: map[Lock]*queue{}}}
+}
+
+// Park runs a wait for which a statement keeps its backend, unless too many do so.
+func (k *Keeper) Park(wait func() (bool, error)) (bool, error) {
+	defer k.parked.Add(-1)
+	if k.parked.Add(1) > maxParked {
+		return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may wait for advisory locks in the middle of their work", maxParked)
+	}
+	return wait()
 }
 
 // Locks are one session's.

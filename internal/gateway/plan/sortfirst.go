@@ -11,7 +11,24 @@ import (
 
 // locksBeforeLimit reports whether a query's WHERE takes advisory locks, and then sorts its rows to keep the first.
 func (b *builder) locksBeforeLimit(s *pg.SelectStmt) bool {
-	return s.LimitCount != nil && s.SortClause != nil && s.WhereClause != nil && b.takesAdvisoryLocks(s.WhereClause)
+	return s.LimitCount != nil && s.WhereClause != nil && sortsLate(s) && !sortsFirst(s) && b.takesAdvisoryLocks(s.WhereClause)
+}
+
+// sortsLate reports whether a query's WHERE would run before a sort: its own, or that of a subquery into which PostgreSQL pushes it.
+func sortsLate(s *pg.SelectStmt) bool {
+	return s.SortClause != nil || slices.ContainsFunc(s.FromClause, func(item *pg.Node) bool {
+		inner := item.GetRangeSubselect().GetSubquery().GetSelectStmt()
+		return inner != nil && !isFenced(inner) && sortsLate(inner)
+	})
+}
+
+// sortsFirst reports whether a query only repeats its subquery's order to find ties, as sortBeforeLocks leaves it.
+func sortsFirst(s *pg.SelectStmt) bool {
+	if s.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES || len(s.FromClause) != 1 {
+		return false
+	}
+	inner := s.FromClause[0].GetRangeSubselect().GetSubquery().GetSelectStmt()
+	return inner != nil && inner.SortClause != nil && isFenced(inner)
 }
 
 func (b *builder) takesAdvisoryLocks(expr *pg.Node) bool {
@@ -21,7 +38,7 @@ func (b *builder) takesAdvisoryLocks(expr *pg.Node) bool {
 // sortBeforeLocks has such a query sort first, as PostgreSQL does with an index. It then stops locking when it has enough rows.
 func (b *builder) sortBeforeLocks(bound *scope.Statement) (fragment, error) {
 	q, s := bound.Root, bound.Root.Select
-	if q.Open || q.Unsure || q.Aggregated() || q.Windows != nil || s.DistinctClause != nil || locksRows(q) || s.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES ||
+	if q.Open || q.Unsure || q.Aggregated() || q.Windows != nil || s.DistinctClause != nil || locksRows(q) ||
 		b.returnsSets(s.TargetList) || !slices.ContainsFunc(bound.Tables, func(t *scope.Source) bool { return t.Key() != nil }) {
 		return fragment{}, errUnfit
 	}
@@ -55,10 +72,23 @@ func (b *builder) sortBeforeLocks(bound *scope.Statement) (fragment, error) {
 	if c.unfit {
 		return fragment{}, errUnfit
 	}
+	if s.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES { // it needs the order again, which PostgreSQL finds already made
+		for _, item := range sorted.SortClause {
+			again := tree.Clone(item)
+			again.GetSortBy().Node = c.in.ref(len(c.shipped))
+			c.shipped, s.SortClause = append(c.shipped, item.GetSortBy().Node), append(s.SortClause, again)
+			item.GetSortBy().Node = tree.Int(len(c.shipped))
+		}
+	}
 	for _, value := range c.shipped {
 		sorted.TargetList = append(sorted.TargetList, tree.Target("", value))
 	}
 	tree.Fence(sorted)
 	s.FromClause = []*pg.Node{tree.Subquery(sorted, c.in.name, inputColumns(len(c.shipped))...)}
 	return b.plan(q.Node(), false)
+}
+
+// isFenced reports whether PostgreSQL pushes no condition into a subquery.
+func isFenced(s *pg.SelectStmt) bool {
+	return tree.IsLimited(s) || s.LimitOption == pg.LimitOption_LIMIT_OPTION_COUNT
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"maps"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -25,6 +26,8 @@ type lockHistory struct {
 	repeated int
 	// before is what the session held when this attempt made its first other call, or nil.
 	before advisory.Held
+	// awaited says that a lock was taken between two attempts, and lingers for the second.
+	awaited bool
 }
 
 // lock takes a lock. The transaction then sees all that its earlier holders committed.
@@ -81,7 +84,7 @@ func (s *session) keepLocks() {
 
 // letLocksGo comes when the locks that the session has released can be of no use to a replay.
 func (s *session) letLocksGo() {
-	if s.replay.locks.before != nil {
+	if h := &s.replay.locks; h.before != nil || h.awaited {
 		s.locks.LetGo()
 	}
 }
@@ -89,6 +92,7 @@ func (s *session) letLocksGo() {
 func (s *session) noteLocks() {
 	if h := &s.replay.locks; h.before == nil {
 		h.before = s.locks.Held()
+		maps.DeleteFunc(h.before, func(_ advisory.Lock, count int) bool { return count == 0 })
 	}
 }
 
@@ -217,7 +221,39 @@ func (s *session) advisoryLock(p *portal, a *plan.AdvisoryLock) (any, error) {
 
 // AdvisoryLock implements execute.Host.
 func (h host) AdvisoryLock(env *execute.Env, a *plan.AdvisoryLock, key []int64) (bool, []byte, error) {
-	return h.callLock(env, a, advisory.NewLock(key, a.Shared))
+	lock, try := advisory.NewLock(key, a.Shared), *a
+	try.Try = true
+	done, warning, err := h.callLock(env, &try, lock)
+	if done || err != nil || a.Try || a.Unlock {
+		return done, warning, err
+	}
+	// The calling statement has a backend of shard 0, which the lock's holder may need.
+	if h.mayStepAside() {
+		return false, nil, txn.StepAside(func() error { return h.awaitAside(lock) })
+	}
+	done, err = h.server.locks.Park(func() (bool, error) { return h.lock(lock, true) })
+	return done, nil, err
+}
+
+// mayStepAside reports whether the attempt can be undone unnoticed, even if the wait then fails: no savepoint
+// would survive that. One that has taken other locks keeps them, or two such could undo each other for ever.
+func (s *session) mayStepAside() bool {
+	r := &s.replay
+	return r.keeping && r.input.Complete() && !s.out.Exposed() && len(s.tx.savepoints) == 0 &&
+		!s.monitor.signalled.Load() && !s.monitor.justSignalled.Load() && maps.Equal(r.locks.before, s.locks.Held())
+}
+
+// awaitAside waits for a lock between two attempts. It only lingers then, since the replay may come to another key.
+func (s *session) awaitAside(lock advisory.Lock) error {
+	s.locks.Unpin()
+	if _, err := s.locks.Lock(s.env.Context, s.lockOptions(), lock, true); s.out.HasResults() && isRefusal(err) {
+		return txn.Restart(sqlerr.From(err).Message)
+	} else if err != nil {
+		return err
+	}
+	s.locks.Unlock(lock, true)
+	s.replay.locks.before, s.replay.locks.awaited = nil, true
+	return nil
 }
 
 func (s *session) callLock(env *execute.Env, a *plan.AdvisoryLock, lock advisory.Lock) (done bool, warning []byte, err error) {

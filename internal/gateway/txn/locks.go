@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/txid"
 )
 
@@ -13,6 +14,11 @@ var ErrOwnLock = attempt.ErrOwnLock
 
 // Deadlock returns the error of a deadlock's victim.
 func Deadlock() error { return attempt.Deadlock() }
+
+// StepAside returns a restart whose replay begins once await has returned. An error of await's is the statement's.
+func StepAside(await func() error) error {
+	return &attempt.RestartError{Err: sqlerr.Restart("it had to wait for an advisory lock"), Cause: attempt.Aside, Await: await}
+}
 
 // Guard makes every later commit that writes depend on the transaction with this key.
 func (t *Txn) Guard(keeper txid.Key) {

@@ -54,6 +54,10 @@ func (t *Txn) Retry(cause error) error {
 			t.place.Leave()
 			return err
 		}
+		if restart.Cause == attempt.Aside && err != nil {
+			cause = err // the wait has lost a deadlock
+			restart, _ = errors.AsType[*attempt.RestartError](err)
+		}
 		again = err == nil && (t.out == nil || t.out.Rewind())
 	} else if restart.Cause == attempt.Straggler {
 		if err := t.backOff(restart, time.Millisecond, patience); err != nil && !IsRestart(err) {
@@ -85,6 +89,9 @@ func (t *Txn) configure() {
 
 // backOff waits for a random time around pause, and after an outage for the shard's new primary.
 func (t *Txn) backOff(restart *attempt.RestartError, pause, left time.Duration) error {
+	if restart.Cause == attempt.Aside {
+		return restart.Await()
+	}
 	if pause == 0 {
 		return t.interrupted()
 	}

@@ -27,6 +27,8 @@ type RestartError struct {
 	Label Label
 	// Outdated says that the next run needs a later catalog.
 	Outdated bool
+	// Await, after Aside, returns when the next attempt may begin.
+	Await func() error
 }
 
 // Cause says when another attempt is worth making.
@@ -43,6 +45,8 @@ const (
 	Straggler
 	// Split ends the wait for a split's deletion, so the time for retries begins again. Each half gives it once.
 	Split
+	// Aside gives up the attempt's backends for a wait of any length, which takes none of the time for retries.
+	Aside
 	// Permanent causes would meet any attempt with this id, or have used up its time.
 	Permanent
 )

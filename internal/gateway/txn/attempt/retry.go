@@ -316,6 +316,10 @@ func (a *Attempt) Patience() time.Duration {
 // that should first wait for about pause, and must begin within left. Call Again or GiveUp next.
 func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok bool) {
 	h, now := &a.history, a.env.Now()
+	if restart.Cause == Aside {
+		h.until = 0
+		return 0, 0, a.commit.doubt == nil && a.env.Replayable()
+	}
 	if h.until == 0 || restart.Cause == Split {
 		h.until = now + a.retryTimeout()
 	}

@@ -23,6 +23,7 @@ def on_alarm(_signal: int, _frame: FrameType | None) -> None:
 class Psycopg:
     def __init__(self) -> None:
         self.conn = psycopg.connect(DSN, autocommit=True)
+        self.conn.execute("SELECT 1")  # the first id comes with the first answer
 
     def noted(self) -> str:
         return str(self.conn.info.parameter_status(ID))
@@ -53,6 +54,7 @@ class Asyncpg:
 
     def __init__(self) -> None:
         self.conn = self.loop.run_until_complete(asyncpg.connect(DSN))
+        self.loop.run_until_complete(self.conn.execute("SELECT 1"))
 
     def noted(self) -> str:
         return str(getattr(self.conn.get_settings(), ID))
