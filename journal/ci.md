@@ -140,6 +140,9 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, f4425b7b | | stopped while building, to add that last check | | |
 | Gate, e6a29f07 | the same, idle but for one test and a linter in its first minute | 14 min 50 s | 16,700 | none |
 | Deep, e6a29f07; only its former two failures, and tests of upgrades and old releases | shared with `make check` | 2 min 30 s | 2,200 | `TestRollingUpgrade`, for [an open bug](bugs/export-gets-25p02-in-upgrade.md) |
+| Deep, 4b03981b | the same, idle | about 16 min | | none |
+| Gate, 7afac517 | the same, idle but for compilers | 12 min 44 s | | Two scripts' tests that other changes had outdated, and a planted bug whose line had changed |
+| Gate, 66ddb834 | the same | 12 min 26 s | 13,800 | [A real race](bugs/wait-for-split-uses-up-retries.md); an import's test that met a new obstacle; and `TestScripts/views`, whose table grew between two looks, probably by autovacuum, which is now off for it |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

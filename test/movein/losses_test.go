@@ -125,12 +125,13 @@ func TestUnusualKeysAndValuesAreFollowed(t *testing.T) {
 		CREATE TABLE tags (name text, n int, folded text GENERATED ALWAYS AS (lower(name)) STORED PRIMARY KEY); INSERT INTO tags VALUES ('Jazz', 1)`, "")
 	m.fails("--check", "tags has the generated column folded in its replica identity")
 	old.Run("ALTER TABLE tags REPLICA IDENTITY FULL")
-	m.pause()
+	const declaration = "--accept=values of public.letters.body"
+	m.pause(declaration)
 	const update = "UPDATE t SET n = n + 1; UPDATE paths SET n = n + 1; UPDATE letters SET n = n + 1; UPDATE tags SET n = n + 1"
 	old.RunEach(update, "UPDATE items SET n = n + 1")
-	m.must("--switch")
+	m.must("--switch", declaration)
 	cluster.Run(update)
-	m.must("--back")
+	m.must("--back", declaration)
 	old.Want("6|3; 3; 3; \n\n<a/>|3; |3", "TABLE t; SELECT n FROM paths; SELECT n FROM tags; SELECT * FROM letters ORDER BY body IS NULL")
 }
 

@@ -47,7 +47,7 @@ refused: DELETE FROM unbanned
 refused: INSERT INTO bare VALUES (1, 'q')
 
 -- Each shard has about a quarter of these rows.
-CREATE TABLE big (k int PRIMARY KEY, pad char(400) DEFAULT '')
+CREATE TABLE big (k int PRIMARY KEY, pad char(400) DEFAULT '') WITH (autovacuum_enabled = false)
 sluice: SELECT create_distributed_table('big', 'k')
 INSERT INTO big SELECT generate_series(1, 4000)
 SELECT pg_relation_size('big') / 1e6 BETWEEN 1.7 AND 1.9, pg_relation_size('big', 'main') = pg_relation_size('big'::regclass::oid), pg_relation_size('scores'), pg_table_size(NULL)

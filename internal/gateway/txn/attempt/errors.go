@@ -47,6 +47,8 @@ const (
 	Split
 	// Aside gives up the attempt's backends for a wait of any length, which takes none of the time for retries.
 	Aside
+	// Strays has the next attempt wait for that deletion, so the time begins again whatever ends that one.
+	Strays
 	// Permanent causes would meet any attempt with this id, or have used up its time.
 	Permanent
 )

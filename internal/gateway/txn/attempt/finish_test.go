@@ -140,6 +140,19 @@ func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 	}
 }
 
+func TestTheWaitForASplitUsesNoTimeForRetries(t *testing.T) {
+	for cause, want := range map[Cause]bool{Strays: true, Transient: false} {
+		s := newScript(t, ReadCommitted)
+		first := &RestartError{Cause: cause}
+		s.Backoff(first)
+		s.Again(&s.given, first)
+		s.now += 2 * DefaultRetryTimeout
+		if _, _, again := s.Backoff(&RestartError{Outdated: true}); again != want {
+			t.Errorf("after cause %d and a long attempt, another is made: %v", cause, again)
+		}
+	}
+}
+
 func TestEachSearchIsPassedOnOnce(t *testing.T) {
 	s := newScript(t, ReadCommitted)
 	s.ran(update(0, 4))

@@ -341,6 +341,9 @@ func (a *Attempt) Again(o *Options, restart *RestartError) {
 	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 	h.contended = restart.Cause == Contention
 	h.queued, h.crashed = false, false
+	if restart.Cause == Strays {
+		h.until = 0
+	}
 	a.options = *o
 	a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1})
 }
