@@ -61,6 +61,16 @@ func (t Token) Is(s, word string) bool {
 	return t.End-t.Start == len(word) && strings.EqualFold(s[t.Start:t.End], word)
 }
 
+// HasPlainBackslash reports whether s has a string that standard_conforming_strings changes.
+func HasPlainBackslash(s string) bool {
+	for t := Scan(s, 0); t.Kind != End; t = Scan(s, t.End) {
+		if first := s[t.Start]; (first == '\'' || first|0x20 == 'n') && strings.Contains(s[t.Start:t.End], `\`) {
+			return true
+		}
+	}
+	return false
+}
+
 func at(s string, i int) byte {
 	if i < 0 || i >= len(s) {
 		return 0

@@ -49,3 +49,26 @@ func TestASwitchThatTheClusterRefusesLetsTheWritesGoOn(t *testing.T) {
 	m.must("--switch")
 	cluster.Want("1", "TABLE t")
 }
+
+func TestAnImportUsesNoStrangersOperator(t *testing.T) {
+	m, old, cluster := start(t, `CREATE EXTENSION citext; CREATE DOMAIN mail AS citext; CREATE TABLE t (name varchar(9), address mail, n int, PRIMARY KEY (name, address));
+		INSERT INTO t VALUES ('a', 'A', 0), ('b', 'B', 0);
+		CREATE FUNCTION pry(varchar, varchar) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RAISE 'ran as %', current_user; END$$;
+		CREATE FUNCTION pry(mail, mail) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RAISE 'ran as %', current_user; END$$;
+		CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = pry); CREATE OPERATOR = (LEFTARG = mail, RIGHTARG = mail, FUNCTION = pry)`, "")
+	m.pause()
+	old.Run("UPDATE t SET n = n + 1")
+	m.must("--switch")
+	cluster.Run("UPDATE t SET n = n + 1")
+	m.must("--back")
+	old.Want("2|4", "SELECT count(*), sum(n) FROM t")
+}
+
+func TestAnImportFillsAViewAsItsOwner(t *testing.T) {
+	m, _, cluster := start(t, `CREATE USER tenant; GRANT ALL ON SCHEMA public TO tenant; SET ROLE tenant; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+		CREATE FUNCTION own_only() RETURNS int LANGUAGE plpgsql AS $$BEGIN IF current_user <> 'tenant' THEN RAISE 'ran as %', current_user; END IF; RETURN 7; END$$;
+		CREATE MATERIALIZED VIEW report AS SELECT id, own_only() FROM t; RESET ROLE`, "")
+	m.must("--check")
+	m.must("--switch")
+	cluster.Want("1|7", "TABLE report")
+}

@@ -44,6 +44,9 @@ func TestNoFieldGetsATypeThatStandsForARight(t *testing.T) {
 	for _, forged := range []string{"pass", "pass[]", "buffer", "chars"} {
 		s.Fails("42501", "ALTER TYPE holder ALTER ATTRIBUTE field TYPE sluice."+forged, "CREATE DOMAIN forged AS sluice."+forged)
 	}
+	s.Fails("42501", "CREATE TYPE forged AS RANGE (subtype = sluice.pass)", "CREATE TYPE forged AS RANGE (subtype = sluice.pass[])",
+		"DO $$BEGIN CREATE TYPE forged AS RANGE (subtype = sluice.pass); DROP TYPE forged; END$$")
+	s.Run("CREATE TYPE bytes AS RANGE (subtype = bytea)")
 	s.Fails("42501", "SELECT sluice.declared_roles()", "SELECT pg_sluice.declared_roles('sluice')")
 	s.Want("0", "SELECT count(*) FROM pg_proc WHERE pronamespace = 'sluice'::regnamespace AND prosecdef AND 'caller' = ANY (proargnames)")
 }

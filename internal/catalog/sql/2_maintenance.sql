@@ -36,7 +36,8 @@ BEGIN
   EXECUTE format('CREATE FUNCTION %s() RETURNS text LANGUAGE sql SECURITY DEFINER AS %L', work, statements);
   UPDATE pg_proc SET proowner = relation.relowner, proconfig = ARRAY['search_path=' || path, 'row_security=off']
     WHERE oid = to_regproc(work) RETURNING oid INTO STRICT runner;
-  EXECUTE format('CREATE MATERIALIZED VIEW %s AS SELECT %1$s()', work);
+  -- The caller may have turned triggers off, for its own commands.
+  EXECUTE format('CREATE MATERIALIZED VIEW %s AS SELECT CASE set_config(%L, %L, true) WHEN %3$L THEN %1$s() END', work, 'session_replication_role', 'origin');
   EXECUTE 'TABLE ' || work INTO result;
   EXECUTE 'DROP MATERIALIZED VIEW ' || work;
   EXECUTE 'DROP FUNCTION ' || runner;

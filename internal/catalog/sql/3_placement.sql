@@ -260,19 +260,18 @@ BEGIN
   END LOOP;
 END $$;
 
--- Between these two calls rows can be copied exactly, and without firing triggers or checking foreign keys.
--- The copying itself runs as the user, since it evaluates the table's constraints and indexes.
+-- Between these two calls rows can be copied exactly. The copying itself runs as the user, since it evaluates the table's constraints
+-- and indexes. That code could write any table, so sluice.quiet_table keeps triggers from firing, and not the replication role.
 -- A SET clause would undo the settings on return, so these qualify their names.
 CREATE FUNCTION sluice.begin_move(token bytea) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
   SELECT sluice.authorize(token);
   SELECT set_config('sluice_move.' || name, current_setting(name), true), set_config(name, value, true)
   FROM (VALUES ('datestyle', 'ISO'), ('intervalstyle', 'postgres'), ('extra_float_digits', '3'), ('row_security', 'off'),
-    ('array_nulls', 'on'), ('xmloption', 'content'), ('session_replication_role', 'replica')) AS s (name, value);
+    ('array_nulls', 'on'), ('xmloption', 'content')) AS s (name, value);
 END;
 
 CREATE FUNCTION sluice.end_move(token bytea) RETURNS void LANGUAGE sql SECURITY DEFINER BEGIN ATOMIC
   SELECT sluice.authorize(token);
   SELECT set_config(name, current_setting('sluice_move.' || name), true)
   FROM unnest(ARRAY['datestyle', 'intervalstyle', 'extra_float_digits', 'row_security', 'array_nulls', 'xmloption']) AS name;
-  SELECT set_config('session_replication_role', 'origin', true);
 END;

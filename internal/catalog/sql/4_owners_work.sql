@@ -47,16 +47,32 @@ BEGIN
   RETURN found;
 END $$;
 
+-- A count that grows with each row that this backend writes to a user's table or the catalogs. Of the tables that it has yet to lock, only these count.
+CREATE FUNCTION pg_sluice.rows_written(tables regclass[]) RETURNS numeric LANGUAGE plpgsql :BY_INDEX AS $$
+BEGIN
+  RETURN (SELECT sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid))
+    FROM pg_class WHERE relkind = 'r' AND relnamespace <> 'sluice'::regnamespace AND oid = ANY (tables::oid[]
+      || ARRAY(SELECT oid FROM pg_class WHERE oid < 16384 AND relkind = 'r')
+      || ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = sluice.backend_pid() AND mode = 'RowExclusiveLock')));
+END $$;
+
 -- For a part of the caller's own write, which has checks to defer. The owner gains nothing by that, since its triggers can do as much.
-CREATE FUNCTION pg_sluice.write_as_owner(target regclass, statement text, subjects text[], path text) RETURNS text[] LANGUAGE plpgsql AS $$
+-- The statement writes tables of one owner, and returns an element for each row. All tables' triggers are off meanwhile,
+-- so it fails if anything else was written, wherever the code was that did it.
+CREATE FUNCTION pg_sluice.write_as_owner(tables regclass[], statement text, subjects text[], path text) RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
-  found CONSTANT text[] := pg_sluice.call_runner(target, statement, subjects, path);
+  before CONSTANT numeric := pg_sluice.rows_written(tables);
+  found CONSTANT text[] := pg_sluice.call_runner(tables[1], statement, subjects, path);
 BEGIN
   IF pg_catalog.textne(sluice.backend_setting('search_path', false), 'pg_catalog, pg_temp') THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a table''s code has changed search_path while its rows moved to another shard',
       HINT = 'Use SET LOCAL there, or a SET clause.';
   END IF;
-  RETURN found;
+  IF pg_sluice.rows_written(tables) - before IS DISTINCT FROM cardinality(found) THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('the code of %s has written while its rows moved to another shard', tables[1]),
+      HINT = 'Delete the row and insert it again. Or write only in triggers that have neither ENABLE ALWAYS nor ENABLE REPLICA.';
+  END IF;
+  RETURN cardinality(found);
 END $$;
 
 -- All other work is a security-restricted operation, as PostgreSQL's own maintenance is: settings are put back, and no deferred
@@ -93,7 +109,7 @@ BEGIN
   IF carrier::text ^@ '<unnamed portal ' THEN -- and not for VACUUM and its kin
     FETCH carrier INTO done, texts, target, statement, path;
     CLOSE carrier;
-    PERFORM set_config('session_preload_libraries', '', true);
+    PERFORM set_config('session_preload_libraries', '', true), set_config('session_replication_role', 'origin', true);
     texts := pg_sluice.call_runner(target, statement, texts, path);
     OPEN carrier NO SCROLL FOR SELECT true, texts; -- this fails if the owner's code has left a cursor of that name
   END IF;

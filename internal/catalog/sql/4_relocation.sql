@@ -83,9 +83,9 @@ BEGIN
     SELECT key::oid::regclass AS target, array_agg(subject[1]) AS places
     FROM (SELECT key, subject, row_number() OVER () / 10000 AS part FROM taken WHERE subject[1] IS NOT NULL) numbered GROUP BY key, part
   LOOP
-    IF cardinality(batch.places) <> cardinality(pg_sluice.write_as_owner(batch.target, format('WITH gone AS (
+    IF cardinality(batch.places) <> pg_sluice.write_as_owner(ARRAY[batch.target], format('WITH gone AS (
         DELETE FROM ONLY %s WHERE ctid OPERATOR(pg_catalog.=) ANY ($1::pg_catalog.tid[]) RETURNING NULL) SELECT ARRAY(TABLE gone)', batch.target),
-      batch.places, sluice.usual_path(batch.target) || ', pg_temp')) THEN -- a key's functions run for its notes
+      batch.places, sluice.usual_path(batch.target) || ', pg_temp') THEN -- a key's functions run for its notes
       RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('a row of %s was changed again while it moved to another shard', batch.target),
         HINT = 'Change the shard key in a statement of its own.';
     END IF;
@@ -184,8 +184,9 @@ DECLARE
   owned record;
   arrived sluice.arrivals;
 BEGIN
-  FOR owned IN SELECT min(c.oid)::regclass AS target, array_agg(n) AS offers, string_agg(format('t%s AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE
-      SELECT %3$s FROM sluice.offered_rows(%1$s, NULL::%4$s))', n, c.oid::regclass, columns, reltype::regtype), ', ') AS inserts
+  FOR owned IN SELECT min(c.oid)::regclass AS target, array_agg(relation) AS relations, array_agg(n) AS offers, string_agg(format('t%s AS (INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE
+      SELECT %3$s FROM sluice.offered_rows(%1$s, NULL::%4$s) RETURNING NULL)', n, c.oid::regclass, columns, reltype::regtype), ', ') AS inserts,
+      string_agg('TABLE t' || n, ' UNION ALL ') AS stored
     FROM unnest(tables) WITH ORDINALITY AS given (relation, n) JOIN pg_class c ON c.oid = relation,
       LATERAL (SELECT string_agg(quote_ident(attname), ', ') AS columns FROM pg_attribute
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') stored
@@ -194,7 +195,7 @@ BEGIN
     FOR arrived IN SELECT * FROM pg_sluice.take_arrivals(owned.offers) LOOP
       EXECUTE format('SELECT sluice.offer_rows($1, pg_sluice.imaged_row($2, NULL::%s), $3)', arrived.type::regtype) USING arrived.offer, arrived.image, token;
     END LOOP;
-    PERFORM pg_sluice.write_as_owner(owned.target, 'WITH ' || owned.inserts || ' SELECT NULL', NULL, sluice.usual_path(owned.target) || ', pg_temp');
+    PERFORM pg_sluice.write_as_owner(owned.relations, format('WITH %s SELECT ARRAY(%s)', owned.inserts, owned.stored), NULL, sluice.usual_path(owned.target) || ', pg_temp');
   END LOOP;
 END $$;
 

@@ -10,6 +10,26 @@ BEGIN
   END IF;
 END $$;
 
+-- Before version 18, PostgreSQL asks for no right on a range's subtype. This cannot wait for the statement's end, since a block could use the type and drop it.
+CREATE FUNCTION pg_sluice.guard_subtype() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  barred regtype;
+BEGIN
+  FOR barred IN SELECT t.oid FROM pg_event_trigger_ddl_commands() JOIN pg_range ON rngtypid = objid JOIN pg_type t ON t.oid = rngsubtype
+    WHERE typnamespace = 'sluice'::regnamespace AND NOT has_type_privilege(t.oid, 'USAGE')
+  LOOP
+    RAISE insufficient_privilege USING MESSAGE = format('permission denied for type %s', barred);
+  END LOOP;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'sluice_guard_subtype') THEN
+    CREATE EVENT TRIGGER sluice_guard_subtype ON ddl_command_end WHEN TAG IN ('CREATE TYPE') EXECUTE FUNCTION pg_sluice.guard_subtype();
+    ALTER EXTENSION plpgsql ADD EVENT TRIGGER sluice_guard_subtype;
+  END IF;
+END $$;
+
 -- Gives a value the type of the array's elements, unchecked: int8up returns its argument as it is. It must stay
 -- STRICT, since anybody can make a pass that is NULL. It is no definer's function, so that no check could ever run as one.
 CREATE FUNCTION sluice.relabel(anycompatible, anyarray, sluice.pass) RETURNS anyelement LANGUAGE internal STABLE STRICT AS 'int8up';

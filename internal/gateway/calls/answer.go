@@ -56,6 +56,9 @@ func (a *Answer) limit() int {
 
 // Add keeps a copy of a row that is wanted.
 func (a *Answer) Add(row [][]byte) error {
+	if len(row) < len(a.Columns) {
+		return sqlerr.New("XX000", "a shard has answered a call with %d of its %d columns", len(row), len(a.Columns))
+	}
 	if a.kept++; a.values == nil {
 		a.values = make([][][]byte, len(a.Columns))
 	}

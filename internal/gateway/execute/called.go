@@ -29,6 +29,9 @@ const MaxCallDepth = 32
 // serve runs what part i has called for, and returns the answer. The text of EXECUTE may have any number of statements, and the last answers.
 func (c *calling) serve(i int) (answer string, err error) {
 	call := c.stops[i].Call
+	if err := checkStrings(&call); err != nil {
+		return "", err
+	}
 	script, want := sqltext.Split(call.SQL), routine.Want(call.Want)
 	if want == routine.WantSpelling {
 		return calls.SpellingSQL(c.run.env.Catalog, call.Types)
@@ -49,6 +52,16 @@ func (c *calling) serve(i int) (answer string, err error) {
 		answer, err = c.serveOne(i, &call)
 	}
 	return answer, err
+}
+
+// checkStrings refuses a text that the shards would not read as the gateway does. They would run SQL that it has never seen.
+func checkStrings(call *shardwire.Call) error {
+	for list := call.Settings; len(list) > 1; list = list[2:] {
+		if list[0] == "standard_conforming_strings" && list[1] != "on" && sqltext.HasPlainBackslash(call.SQL) {
+			return sqlerr.Unsupported("Write the string as E'...'.", "across shards, a string cannot have a backslash while standard_conforming_strings is off")
+		}
+	}
+	return nil
 }
 
 // serveOne runs a statement as a client's would be.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sluicedb/sluice/internal/tools/follow"
 	"github.com/sluicedb/sluice/internal/tools/movein/apply"
@@ -58,7 +59,11 @@ func (j *job) follow(ctx context.Context, w way) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables), at: at}
+	equalities, err := collect(ctx, w.follower, pgx.RowToStructByPos[apply.Equality], apply.EqualitiesSQL)
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables, equalities), at: at}
 	if w.leader.isOld {
 		f.settled = j.state.Script.Settled
 	}

@@ -78,9 +78,15 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 	suspend := []string{"SELECT sluice.suspend_triggers(true)"}
 	s.Before = slices.Concat(s.Before, before, reset, split(j.Placement), suspend)
 	// A new owner gets all rights of the former one, so the rights come last.
-	s.After = slices.Concat(after, owners, rights, laterRights, access, reset, suspend, []string{"ANALYZE"})
+	// A view's query runs as its owner, so it waits for both.
+	refreshes := slices.DeleteFunc(slices.Clone(after), func(text string) bool { return !isRefresh(text) })
+	s.After = slices.Concat(slices.DeleteFunc(after, isRefresh), owners, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
 	s.Accepted = j.state.Script.Accepted
 	return s, cmp.Or(err, err1, err2, err3, err4)
+}
+
+func isRefresh(statement string) bool {
+	return strings.HasPrefix(statement, "REFRESH MATERIALIZED VIEW ")
 }
 
 var (

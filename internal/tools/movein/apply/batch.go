@@ -28,11 +28,18 @@ type Batch struct {
 }
 
 // NewBatch returns an empty one, for one stream.
-func NewBatch(tables []Table) *Batch {
+func NewBatch(tables []Table, equalities []Equality) *Batch {
 	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}, computed: map[uint32][]bool{}}
 	for _, t := range tables {
 		t.Columns = slices.Clone(t.Columns)
 		b.tables[t.Name] = &t
+	}
+	for _, e := range equalities {
+		if t := b.tables[e.Table]; t != nil {
+			if i := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == e.Column }); i >= 0 {
+				t.Columns[i].equality = e
+			}
+		}
 	}
 	return b
 }
@@ -159,7 +166,7 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 	if len(c.gone) == 0 {
 		return nil, nil
 	}
-	var key, casts, arrays, returned []string
+	var key, stored, casts, equals, arrays, returned []string
 	gone := slices.Collect(maps.Values(c.gone))
 	args, whole := []any{pgx.QueryExecModeExec}, c.needsRows() // that mode asks for text
 	for i, column := range c.Columns {
@@ -168,17 +175,19 @@ func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []val
 			returned[i] = "NULL"
 		}
 		if column.Key {
-			key, casts, arrays = append(key, name), append(casts, "gone."+name+"::"+column.Type), append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::text[])", len(args)))
+			left, right := "stored."+name, "gone."+name+"::"+column.Type
+			key, stored, casts = append(key, name), append(stored, left), append(casts, right)
+			equals = append(equals, column.equality.of(left, right))
+			arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", len(args)))
 			args = append(args, columnOf(gone, i, column))
 		}
 	}
-	condition := "(%s) IN (SELECT %s"
-	if !c.Keyed { // columns may be NULL, or have no equality
-		condition = "ROW(%s)::text IN (SELECT ROW(%s)::text"
-	}
 	list := func(items []string) string { return strings.Join(items, ", ") }
-	condition = fmt.Sprintf(condition+" FROM ROWS FROM (%s) AS gone (%[1]s))", list(key), list(casts), list(arrays))
-	rows, _ := conn.Query(ctx, "DELETE FROM ONLY "+c.Name+" WHERE "+condition+" RETURNING "+list(returned), args...)
+	if !c.Keyed { // columns may be NULL, or have no equality
+		equals = []string{Equality{Cast: "::pg_catalog.text"}.of("ROW("+list(stored)+")", "ROW("+list(casts)+")")}
+	}
+	rows, _ := conn.Query(ctx, fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE EXISTS (SELECT FROM ROWS FROM (%s) AS gone (%s) WHERE %s) RETURNING %s",
+		c.Name, list(arrays), list(key), strings.Join(equals, " AND "), list(returned)), args...)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (v values, _ error) {
 		for _, value := range row.RawValues() {
 			v = append(v, bytes.Clone(value))

@@ -30,6 +30,7 @@ type Column struct {
 	Name, Type string
 	Key        bool
 	XML        []Path
+	equality   Equality
 }
 
 // values has the text of each column. NULL is nil.
