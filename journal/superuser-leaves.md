@@ -11,7 +11,7 @@ Such a function runs fixed statements on Sluice's own tables and the catalogs. I
 | Way | For | What the owner's code may leave behind |
 | --- | --- | --- |
 | `pg_sluice.as_owner` | Moves, fills of keys, spelling rows | Nothing: it is a security-restricted operation. |
-| `pg_sluice.write_as_owner` | Evicting and storing a row that changes shards | What its triggers could, but the caller fails if the search path has changed. |
+| `pg_sluice.write_as_owner` | Evicting and storing a row that changes shards | What its triggers could, but it fails if the search path has changed or [another row was written](bugs/moving-row-turns-others-triggers-off.md). |
 | `pg_sluice.delegate` | Checks and actions of foreign keys | What it can in PostgreSQL's own. Nothing runs after it. |
 
 The first plan was one restricted way for all. But PostgreSQL lets no trigger be deferred in such an operation, and the last two must defer the guard of the notes, and users' keys.

@@ -66,6 +66,18 @@ func TestAMovedRowPassesItsChecksAsTheStatementsRole(t *testing.T) {
 	}
 }
 
+func TestMovesThatFailTheOwnersCheckMeet(t *testing.T) {
+	s := newScene(t, testcluster.Options{})
+	first, second := s.newRole("first", ""), s.newRole("second", "")
+	s.tenant.Run("CREATE TABLE cards (id int PRIMARY KEY, clerk name CHECK (clerk = current_user)); SELECT create_distributed_table('cards', 'id'); GRANT ALL ON cards TO PUBLIC")
+	first.Run("INSERT INTO cards SELECT g, current_user FROM generate_series(1, 20) g")
+	second.Run("INSERT INTO cards SELECT g, current_user FROM generate_series(21, 40) g")
+	first.RunEach("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT count(*) FROM cards")
+	second.Run("UPDATE cards SET id = id + 1000 WHERE id > 20")
+	_, err := first.Try("UPDATE cards SET id = id + 100 WHERE id <= 20")
+	testcluster.KnownBug(t, "checked-move-blocks-strangers", testcluster.SQLState(err) == "40001")
+}
+
 func TestAnOwnersCodeReachesNoOtherOwnersArrivingRows(t *testing.T) {
 	s := newScene(t, testcluster.Options{})
 	other := s.newRole("other", "")

@@ -190,7 +190,7 @@ func (j *job) check(ctx context.Context) error {
 	}
 	s, err := j.readScript(ctx)
 	if err == nil && len(refusals) == 0 {
-		refusals, err = j.rehearse(ctx, slices.Concat(s.Before, s.After))
+		refusals, err = j.rehearse(ctx, slices.DeleteFunc(slices.Concat(s.Before, s.After), isRefresh))
 	}
 	for _, line := range s.LeftBehind {
 		j.say("%s", line)
@@ -252,6 +252,10 @@ func (j *job) define(ctx context.Context, statements []string) error {
 			grantor = statement
 		case setting.MatchString(statement):
 			err = cluster.run(ctx, statement)
+		case i >= j.state.Done && isRefresh(statement): // another's view is filled in a transaction of its own, which may be repeated
+			if err = cluster.run(ctx, fmt.Sprintf("RESET SESSION AUTHORIZATION; %sUPDATE sluice_import.state SET done = %d", j.cluster.guard, i)); err == nil {
+				err = cluster.run(ctx, statement)
+			}
 		case i >= j.state.Done:
 			err = cluster.run(ctx, fmt.Sprintf("RESET SESSION AUTHORIZATION; %sUPDATE sluice_import.state SET done = %d; %s; %s", j.cluster.guard, i+1, grantor, statement))
 			j.progress("%d of %d statements", i+1, len(statements))
