@@ -58,7 +58,7 @@ func (c *change) repair() error {
 	return c.describeAgain()
 }
 
-// neededRepairs is tableRepairs, less the move of a table without rows. Preparing for that costs each backend all its plans.
+// neededRepairs is tableRepairs, less the move of a table without rows.
 func (c *change) neededRepairs(old, r *catalog.Relation) ([]func() error, error) {
 	if !old.Spread() {
 		if size, err := c.ask(sql(sizeSQL, r.QualifiedName())); err != nil || size.value() == "0" {
