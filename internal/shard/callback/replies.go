@@ -118,7 +118,7 @@ func (l *Line) pass(m pgwire.Message) pgwire.Message {
 	case kind == 'Z':
 		l.desk.Withdraw(l.posted)
 		l.stack, l.skipping, l.before = nil, false, 0
-	case l.skipping || l.tag != nil, kind == 'N' && printsTree(m):
+	case l.skipping || l.tag != nil:
 		return nil
 	case kind == 'N':
 		return withoutMachinery(m)
@@ -131,12 +131,6 @@ func (l *Line) pass(m pgwire.Message) pgwire.Message {
 		return nil
 	}
 	return m
-}
-
-// printsTree reports whether a notice comes of debug_print_plan or its kin, which any function's clause can turn on.
-// The trees of steps and answers have gathered rows and the token as constants.
-func printsTree(m pgwire.Message) bool {
-	return bytes.Contains(m, []byte("\x00Relog_node_display\x00"))
 }
 
 func (l *Line) hear(m pgwire.Message) error {

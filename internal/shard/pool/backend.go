@@ -244,6 +244,14 @@ func (b *Backend) Buffered() bool {
 
 // Next returns the next message, which is valid until the next call.
 func (b *Backend) Next() (pgwire.Message, error) {
+	for {
+		if m, err := b.next(); err != nil || !tellsSecrets(m) {
+			return m, err
+		}
+	}
+}
+
+func (b *Backend) next() (pgwire.Message, error) {
 	for !b.Buffered() {
 		if err := b.fill(); err != nil {
 			b.Close()

@@ -136,7 +136,7 @@ func (p *pipeline) queueWithLine(position int, s *shardwire.Statement) *core.Fai
 	p.skip(backend.Admit(c))
 	if n.Foreign {
 		p.noteStep()
-		backend.QueueOwn(callback.AttendSQL, p.t.token)
+		p.queuePrivileged(callback.AttendSQL)
 		p.steps = append(p.steps, step(position))
 		if err := p.line.Host(p.withinRoom(position, s), p.context()); err != nil {
 			return classify(err)
@@ -152,7 +152,7 @@ func (p *pipeline) queueWithLine(position int, s *shardwire.Statement) *core.Fai
 	if n.Copies {
 		backend.QueueCopyInput(n.Input)
 	}
-	backend.QueueOwn(callback.EndSQL, p.t.token)
+	p.queuePrivileged(callback.EndSQL)
 	p.line.Expect(before)
 	return nil
 }

@@ -64,6 +64,7 @@ func (t *term) start() error {
 		{"make room for snapshot files", func() error { return server.PrepareImports(t.ctx) }},
 		{"create the database", t.createDatabase},
 		{"install schema sluice", t.install},
+		{"look up its types", t.findHush},
 		{"check whose data this is", t.assume},
 		{"follow the WAL", t.startExaminer},
 		{"open the desk for calls", t.openOrders},
