@@ -73,3 +73,14 @@ func TestNoNoticeNamesAPreparedStatement(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFoldedCodeLeavesOnABackend(t *testing.T) {
+	clerk := openFolded(t, "PREPARE mine AS SELECT")
+	shown := false
+	for i := 0; i < 20 && !shown; i++ {
+		other := testcluster.Dial(t, clerk.Config().ConnString())
+		_, err := other.Try("SELECT count(*) AS n%d FROM c%s.bait", i, schemaOf(t))
+		shown = testcluster.SQLState(err) == "42P05"
+	}
+	testcluster.KnownBug(t, "folded-code-leaves-traces", shown)
+}
