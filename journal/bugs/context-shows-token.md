@@ -15,6 +15,6 @@ Found by a model testing roles and rights.
 
 **Fix.** The node adds a NULL of the domain `sluice.hush`, whose check sets the setting to 0, to each Bind that has the token or gathered rows. So do its own statements that take the token and may run users' code. The outcome row runs none, and its errors lose their context. A shard has the domain once its catalog has been upgraded.
 
-**Cost.** One call of a small function in such a Bind. Keyed statements and commits get no parameter. COST
+**Cost.** One call of a small function in such a Bind. Keyed statements and commits get no parameter. A `count(DISTINCT)` of ten rows took 958 µs before and 1,040 after, and a keyed read 387 and 384 (medians of 1,500). The machine was busy, and later runs differed far more than that, both ways.
 
 **Test.** `TestCodeReadsNoParametersInItsContext` in `test/calls`.

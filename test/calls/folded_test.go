@@ -28,8 +28,8 @@ func TestCodeReadsNoParametersInItsContext(t *testing.T) {
 			GET DIAGNOSTICS context = PG_CONTEXT; RETURN strpos(context, 'with parameters') > 0; END $$`,
 		"CREATE FUNCTION bites() RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN PERFORM FROM c"+schemaOf(t)+".bait; RETURN true; END $$",
 		"CREATE DOMAIN baited AS int CHECK (bites())")
-	for _, query := range []string{"SELECT bool_or(pry(n)) FROM pins", "SELECT bool_or(pry(id)) FROM pairs"} {
-		clerk.RunEach("BEGIN", "INSERT INTO bait VALUES (1)", "SELECT count(*) FROM bait")
+	for _, query := range []string{"SELECT bool_or(pry(n)) FROM pins", "SELECT bool_or(p) FROM (SELECT pry(id) AS p FROM pairs OFFSET 0) pried"} {
+		clerk.RunEach("BEGIN", "UPDATE bait SET v = 1")
 		clerk.Want("f", "%s", query)
 		clerk.Run("ROLLBACK")
 
@@ -74,13 +74,10 @@ func TestNoNoticeNamesAPreparedStatement(t *testing.T) {
 	}
 }
 
+// The join folds the function twice, so its second PREPARE meets the first on any backend. A call of it gets 0A000.
 func TestWhatFoldedCodeLeavesOnABackend(t *testing.T) {
 	clerk := openFolded(t, "PREPARE mine AS SELECT")
-	shown := false
-	for i := 0; i < 20 && !shown; i++ {
-		other := testcluster.Dial(t, clerk.Config().ConnString())
-		_, err := other.Try("SELECT count(*) AS n%d FROM c%s.bait", i, schemaOf(t))
-		shown = testcluster.SQLState(err) == "42P05"
-	}
-	testcluster.KnownBug(t, "folded-code-leaves-traces", shown)
+	clerk.RunEach("CREATE TABLE lure (v int)", "CREATE STATISTICS again ON (v + zero()) FROM lure")
+	_, err := clerk.Try("SELECT count(*) FROM lure a, lure b")
+	testcluster.KnownBug(t, "folded-code-leaves-traces", testcluster.SQLState(err) == "42P05")
 }
