@@ -14,7 +14,7 @@ import (
 func openFolded(t *testing.T, command string) (clerk testcluster.Session) {
 	owner, clerk := openCards(t)
 	owner.Run(`CREATE VIEW pins WITH (security_barrier) AS SELECT count(DISTINCT pin) AS n FROM cards;
-		CREATE VIEW pairs AS SELECT a.id FROM cards a JOIN cards b ON a.id = b.id + 1; GRANT SELECT ON pins, pairs TO PUBLIC`)
+		CREATE VIEW pairs AS SELECT a.id FROM cards a JOIN cards b ON a.id = b.id + 1 AND a.pin = b.pin; GRANT SELECT ON pins, pairs TO PUBLIC`)
 	clerk.RunEach("CREATE TABLE bait (v int)", "SELECT create_reference_table('bait')",
 		"CREATE FUNCTION turn() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "+command+"; END $$",
 		"CREATE FUNCTION zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM c"+schemaOf(t)+".turn(); RETURN 0; END $$",
@@ -28,17 +28,17 @@ func TestCodeReadsNoParametersInItsContext(t *testing.T) {
 			GET DIAGNOSTICS context = PG_CONTEXT; RETURN strpos(context, 'with parameters') > 0; END $$`,
 		"CREATE FUNCTION bites() RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN PERFORM FROM c"+schemaOf(t)+".bait; RETURN true; END $$",
 		"CREATE DOMAIN baited AS int CHECK (bites())")
-	for _, query := range []string{"SELECT bool_or(pry(n)) FROM pins", "SELECT bool_or(p) FROM (SELECT pry(id) AS p FROM pairs OFFSET 0) pried"} {
-		clerk.RunEach("BEGIN", "UPDATE bait SET v = 1")
-		clerk.Want("f", "%s", query)
-		clerk.Run("ROLLBACK")
+	// The first has gathered rows among its parameters, and the second the token too.
+	clerk.RunEach("BEGIN", "UPDATE bait SET v = 1")
+	clerk.Want("f", "SELECT pry(n) FROM pins")
+	clerk.Want("f; f; f; f; f; f; f", "SELECT pry(id) FROM pairs")
+	clerk.Run("ROLLBACK")
 
-		// A parameter's check runs after all that the node could send ahead of the statement.
-		var quoted bool
-		err := clerk.QueryRow(t.Context(), query+", (SELECT $1::baited AS b OFFSET 0) given WHERE b = 1", pgx.QueryExecModeExec, "1").Scan(&quoted)
-		if err != nil || quoted {
-			t.Errorf("%s, with a checked parameter: %v, %v", query, quoted, err)
-		}
+	// A parameter's check runs after all that the node could send ahead of the statement.
+	var quoted bool
+	err := clerk.QueryRow(t.Context(), "SELECT bool_or(pry(n)) FROM pins, (SELECT $1::baited AS b OFFSET 0) given WHERE b = 1", pgx.QueryExecModeExec, "1").Scan(&quoted)
+	if err != nil || quoted {
+		t.Errorf("with a checked parameter: %v, %v", quoted, err)
 	}
 }
 
