@@ -28,6 +28,7 @@ func TestCodeReadsNoParametersInItsContext(t *testing.T) {
 			GET DIAGNOSTICS context = PG_CONTEXT; RETURN strpos(context, 'with parameters') > 0; END $$`,
 		"CREATE FUNCTION bites() RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN PERFORM FROM c"+schemaOf(t)+".bait; RETURN true; END $$",
 		"CREATE DOMAIN baited AS int CHECK (bites())")
+	defer clerk.Run("DROP DOMAIN baited") // its check would change how all other code on the cluster is planned
 	// The first has gathered rows among its parameters, and the second the token too.
 	clerk.RunEach("BEGIN", "UPDATE bait SET v = 1")
 	clerk.Want("f", "SELECT pry(n) FROM pins")
