@@ -270,9 +270,11 @@ func TestStrandedDamagedAndEmpty(t *testing.T) {
 	for range 14 {
 		a.sql("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
 	}
-	// The WAL of a member that is away is let go at a pulse.
+	// The WAL of a member that is away is let go at a pulse, and so is what the tracker has read.
+	holding := fmt.Sprintf(`SELECT count(*) FROM pg_replication_slots
+		WHERE slot_name <> '%s' OR pg_current_wal_lsn() - restart_lsn > %d`, trackerSlot, a.MaxWALMB<<20/4)
 	check(poll(a.ctx, func() (bool, error) {
-		return a.sql("SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '"+trackerSlot+"'") == "0", nil
+		return a.sql(holding) == "0", nil
 	}))
 	a.sql("CHECKPOINT")
 	if files := must(a.listWAL()); len(files.names[2]) > 2*a.MaxWALMB/segmentMB {
