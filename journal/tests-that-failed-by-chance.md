@@ -18,3 +18,4 @@ Several tests failed now and then on a machine at a load of about 200. Most were
 | `WriterCommitsAcrossLocksThatDoNotCount` | Unknown | "The transaction's snapshot has expired", once, on a machine 2.3 times slower than its weights. By reading, that takes a gateway that the oracle has not heard for 3 s, a new oracle that has not heard it within 0.5 s, or a new term. The logs were lost, so a failed test now prints its nodes' warnings. A slow machine also runs fewer tests at once. |
 | `FilesThatPostgresRemovesAreNotMissed` | Test | Each look for the removed files opened a connection to every database, and closed none. A long wait so ended in "too many clients". It now opens them once. |
 | `RollbackThatACrashTakesBackRaisesNoAlarm` | Test | It asked for the WAL writer straight after a promotion, before that had started. It and two like it now wait for that process. |
+| `StrandedDamagedAndEmpty` | Test | The primary kept 17 files of WAL, where 16 are allowed. By reading, the tracker's slot had not moved yet: it does so at a pulse, and the test waited only for the members' slots. It now waits for all. |
