@@ -18,8 +18,6 @@ func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
 	}
 	// Nobody renews this one, which lapses just after the others would.
 	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("SELECT pg_sluice.create_slot('dead', 1, 1, (SELECT max(held_until) + 1000000 FROM sluice.feed_slots))")
-	// That commit has bypassed the node, so the next snapshots may lack it, and it would seem to have lapsed.
-	s.Await("7", "SELECT count(*) FROM pg_replication_slots WHERE active")
 	signal := func(signal syscall.Signal) {
 		for _, member := range c.Members(0) {
 			testcluster.Check(t, c.Signal(member.Name, signal))
@@ -29,5 +27,8 @@ func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
 	time.Sleep(12 * time.Second)
 	signal(syscall.SIGCONT)
 	s.Await("0", "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'dead'")
-	s.Want("6", "SELECT count(*) FROM pg_replication_slots WHERE active")
+	// That slot's commit bypassed the node, so a gateway's read may lack it before it has lapsed.
+	shard := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
+	shard.Await("0", "SELECT count(*) FROM sluice.feed_slots WHERE name = 'dead'")
+	shard.Want("6", "SELECT count(*) FROM sluice.feed_slots WHERE holder IS NOT NULL")
 }
