@@ -165,8 +165,8 @@ func (d *decoder) tables(texts link.Heard) Tables {
 // Kind implements link.Message.
 func (*Done) Kind() link.Kind { return KindDone }
 
-func (m *Done) bits() [9]*bool {
-	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short, &m.MetHolder, &m.Skimmed}
+func (m *Done) bits() [10]*bool {
+	return [...]*bool{&m.Joins, &m.HasXid, &m.Drew, &m.Unsettled, &m.Missed, &m.Recent, &m.Short, &m.MetHolder, &m.Skimmed, &m.Swept}
 }
 
 // Append implements link.Message.

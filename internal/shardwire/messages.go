@@ -74,8 +74,6 @@ const (
 	Fenced
 	// Unknown means that the commit or prepare may have happened.
 	Unknown
-	// Swept is SnapshotGone for a snapshot that shows the rows which a split has since deleted. The Request may have waited long for that.
-	Swept
 )
 
 // Ends reports whether a Done with this Failure is the last message on its stream, after a Request that
@@ -145,6 +143,8 @@ type Done struct {
 	MetHolder bool
 	// Skimmed says that some of the Turns were left out.
 	Skimmed bool
+	// Swept says that a split's deletion has ended, which the Request has waited for or which its snapshot is older than.
+	Swept bool
 	// Short says that the branch keeps a backend, and that the shard has few left.
 	Short bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.

@@ -6,7 +6,7 @@
 
 **Cause.** Each half lets such a statement wait, and then refuses its snapshot, which still shows the deleted rows. The first half's refusal started the ten seconds of `sluice.retry_timeout`. The retry spent them waiting for the other half, whose refusal was then final.
 
-**Fix.** That refusal is now a failure of its own on the wire, `Swept`, and it starts the time for retries again. A half can give it only once to a transaction, since the next attempt has a later snapshot.
+**Fix.** That refusal now starts the time for retries again, and [so does any wait](wait-for-split-uses-up-retries.md). A half can give it only once to a transaction, since the next attempt has a later snapshot.
 
 **Cost.** None.
 

@@ -182,7 +182,7 @@ func (r *Run) blameStrays(err error) error {
 	e, ok := errors.AsType[*sqlerr.Error](err)
 	if ok && r.keyWrites.movesAmongStrays && (e.Code == "23505" || e.Code == "23P01") {
 		*r.env.strayedAt = r.env.Catalog.Shards
-		return txn.RestartAfterSplit("a new shard key may have met a row that a split has yet to delete")
+		return txn.Restart("a new shard key may have met a row that a split has yet to delete")
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/sluicedb/sluice/internal/gateway/txn/attempt"
-	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // ErrStaleSchema says that the SQL statement being read, and later ones in its Batch, had no
@@ -14,11 +13,6 @@ var ErrStaleSchema = attempt.ErrStaleSchema
 
 // Restart returns an error that Retry replays if it can, and else reports as 40001.
 func Restart(reason string) error { return attempt.Restart(reason) }
-
-// RestartAfterSplit is Restart for a transaction whose next attempt will wait for a split's deletion.
-func RestartAfterSplit(reason string) error {
-	return &attempt.RestartError{Err: sqlerr.Restart(reason), Cause: attempt.Strays}
-}
 
 // RestartOutdated is ErrStaleSchema for a statement that cannot be sent again.
 func RestartOutdated() error { return attempt.RestartOutdated() }

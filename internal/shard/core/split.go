@@ -80,7 +80,7 @@ func (c *Core) swept(mark *snapshot.Mark) {
 	c.Ledger.Observe(c.split.sweptAt.Next())
 	c.split.stalled = 0
 	for _, w := range c.waits.Queue(splitResource) {
-		if w.Owner.Request.Changes() {
+		if w.Owner.swept = true; w.Owner.Request.Changes() {
 			c.split.stalled = max(c.split.stalled, c.now-w.Since)
 		}
 	}
@@ -139,8 +139,9 @@ func (c *Core) showsStrays(r *shardwire.Request, at timestamp.Timestamp) bool {
 	return !c.split.sweptAt.IsZero() && !c.split.sweptAt.Less(at) && meetsStrays(r)
 }
 
-func sweptSince() *Failure {
-	return Restart(shardwire.Swept, "the transaction's snapshot is older than the end of a split")
+func (b *Branch) sweptSince() *Failure {
+	b.swept = true
+	return Restart(shardwire.SnapshotGone, "the transaction's snapshot is older than the end of a split")
 }
 
 // meetsStrays is false only for statements that are Sifted, or that search no table. No other claim says where rows are.

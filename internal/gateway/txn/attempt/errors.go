@@ -43,12 +43,8 @@ const (
 	Outage
 	// Straggler lasts until a shard keeps up with the others again.
 	Straggler
-	// Split ends the wait for a split's deletion, so the time for retries begins again. Each half gives it once.
-	Split
 	// Aside gives up the attempt's backends for a wait of any length, which takes none of the time for retries.
 	Aside
-	// Strays has the next attempt wait for that deletion, so the time begins again whatever ends that one.
-	Strays
 	// Permanent causes would meet any attempt with this id, or have used up its time.
 	Permanent
 )
@@ -158,8 +154,6 @@ func (a *Attempt) explain(c *Call, done *shardwire.Done, ends bool) error {
 		}
 	case shardwire.SnapshotGone:
 		restart.Label = LabelSnapshot
-	case shardwire.Swept:
-		restart.Cause, restart.Label = Split, LabelSnapshot
 	case shardwire.Overloaded:
 		if a.history.tries == 0 {
 			return &Refusal{sqlerr.New(sqlerr.CodeOverloaded, "shard %d is overloaded, and the transaction was not started", c.shard)}

@@ -141,14 +141,17 @@ func TestRerunQueuesFirstForTheRowThatItLost(t *testing.T) {
 }
 
 func TestTheWaitForASplitUsesNoTimeForRetries(t *testing.T) {
-	for cause, want := range map[Cause]bool{Strays: true, Transient: false} {
-		s := newScript(t, ReadCommitted)
-		first := &RestartError{Cause: cause}
-		s.Backoff(first)
-		s.Again(&s.given, first)
-		s.now += 2 * DefaultRetryTimeout
-		if _, _, again := s.Backoff(&RestartError{Outdated: true}); again != want {
-			t.Errorf("after cause %d and a long attempt, another is made: %v", cause, again)
+	for _, waited := range []bool{true, false} {
+		for _, failure := range []shardwire.Failure{shardwire.None, shardwire.StaleSchema, shardwire.SnapshotGone} {
+			s := newScript(t, ReadCommitted)
+			s.retry(Restart("whatever starts the clock"))
+			s.batch(update(0, 4))
+			s.ticked(10)
+			s.now += 2 * DefaultRetryTimeout
+			s.answer(0, shardwire.Done{Failure: failure, Swept: waited})
+			if _, _, again := s.Backoff(&RestartError{Outdated: true}); again != waited {
+				t.Errorf("after a long attempt with failure %d and a wait for a split (%v), another is made: %v", failure, waited, again)
+			}
 		}
 	}
 }

@@ -320,7 +320,7 @@ func (a *Attempt) Backoff(restart *RestartError) (pause, left time.Duration, ok 
 		h.until = 0
 		return 0, 0, a.commit.doubt == nil && a.env.Replayable()
 	}
-	if h.until == 0 || restart.Cause == Split {
+	if h.until == 0 {
 		h.until = now + a.retryTimeout()
 	}
 	if restart.Cause == Permanent || a.commit.doubt != nil || !a.env.Replayable() || h.until-now < firstBackoff {
@@ -341,9 +341,6 @@ func (a *Attempt) Again(o *Options, restart *RestartError) {
 	h.altered = h.altered || a.flags.Has(shardwire.ChangesSchema)
 	h.contended = restart.Cause == Contention
 	h.queued, h.crashed = false, false
-	if restart.Cause == Strays {
-		h.until = 0
-	}
 	a.options = *o
 	a.reset(txid.Attempt{ID: a.id.ID, N: a.id.N + 1})
 }
