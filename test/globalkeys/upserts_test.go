@@ -126,7 +126,8 @@ func TestAnUpsertOrLookupMeetsNoStray(t *testing.T) {
 			}
 		})
 	}
-	testcluster.Eventually(t, "some upsert has ended", func() bool { return s.Int("SELECT count(*) FROM members WHERE visits = 1") > 0 })
+	// Only those for the two halves wait, on whichever shard a session computes its rows.
+	s.Await(s.Run("SELECT count(*) FROM generate_series(221, 240) club WHERE sluice.shard_of(club) = 1"), "SELECT count(*) FROM members WHERE visits = 1")
 	finish()
 	all.Wait()
 	s.Want("20|20", "SELECT count(*), sum(visits) FROM members WHERE club > 220")

@@ -27,6 +27,7 @@ func (e *execution) statement(step *physical.Step, tables []*table, results pgwi
 	}
 	s := txn.Statement{Statement: shardwire.Statement{SQL: e.prefix + fitted.SQL, Effect: e.effect(step)}}
 	s.Access = e.run.access(e.query, step)
+	s.Access.Care |= shardwire.If(step.Tableless, shardwire.Sifted)
 	if e.prefix != "" { // a cursor or EXPLAIN does not lock the row now
 		s.Access.Row = 0
 		s.Access.Grip &^= shardwire.Pointed

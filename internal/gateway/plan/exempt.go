@@ -138,9 +138,11 @@ func (a *analysis) exempt(step *physical.Step, bound *scope.Statement, byLocks b
 	if a.reach.Code {
 		step.Sees, step.Changes = part.seenAsAtStart(), a.catalog.Tables(part.traits(part.node).footprint, catalog.Writes)
 	}
-	if own, all := part.tablesAccess(), a.tablesAccess(); own.Proved() && all.Proved() {
+	own, all := part.tablesAccess(), a.tablesAccess()
+	if own.Proved() && all.Proved() {
 		step.Unread = all.Reads.Without(own.Reads)
 	}
+	step.Tableless = own.Proved() && len(bound.Tables)+len(bound.Views) == 0 && own.Reads.With(own.Writes).With(own.Locks) == ""
 	for _, q := range bound.Queries {
 		// The step's Route has the keys that rows had.
 		step.AnyKey = step.AnyKey || q.Target != nil && q.Target.Key() != nil && a.setKeys(bound, q) != nil
