@@ -64,9 +64,9 @@ func (n *node) describeLoss(loss election.Loss) *Loss {
 		}
 	}
 	const remedy = ": put a member's latest directory back"
-	// The other members have the point as it was, with its prepared transactions and the old cluster's passwords.
+	// A disk from before the end of a restore has the point as it was, with its prepared transactions and the old cluster's passwords.
 	if loss.At.Timeline < n.record().Restore.Renewal.Timeline && loss.Cause != election.NoData {
-		return &Loss{Reason: "the only member that had finished the restore has lost its data: put its directory back, or restore again onto empty nodes"}
+		return &Loss{Reason: "no member has the finished restore" + remedy + ", or restore again onto empty nodes"}
 	}
 	best := n.peer(loss.Best).Name
 	switch loss.Cause {

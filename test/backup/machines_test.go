@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -218,6 +219,33 @@ func TestShardsGoOnWithoutTheMembersThatFinishedTheirRestore(t *testing.T) {
 	conn, _ := s.wantRestored(t, c.archive, "latest")
 	conn.Want("committed|4", "SELECT fate, count(*) FROM doubts GROUP BY fate")
 	s.Heal(t)
+}
+
+// That disk has the old cluster's prepared transactions and passwords, so not even the operator may accept it.
+func TestNoShardGoesOnFromADiskOfAnUnfinishedRestore(t *testing.T) {
+	c := start(t, 1, 1)
+	c.awaitPoint(t)
+	s := startSite(t, testcluster.Options{Shards: 1, Replicas: 3, CrashPoints: true})
+	s.wantKilledAt(t, "restore-settled", c.archive, "latest")
+	testcluster.Check(t, s.Down())
+	disk := s.NodeDir("shard-0-b")
+	testcluster.Check(t, exec.CommandContext(t.Context(), "cp", "-a", disk, disk+".old").Run())
+	s.startNodes(t)
+	s.wantRestored(t, c.archive, "latest")
+
+	for _, member := range s.Members(0) {
+		s.loseDisk(t, member.Name)
+	}
+	testcluster.Check(t, os.Rename(disk+".old", disk))
+	s.startNodes(t)
+	testcluster.Eventually(t, "a wait that cannot be waived", func() bool {
+		return slices.ContainsFunc(s.Status(t.Context()).Waiting, func(w health.Wait) bool {
+			return strings.Contains(w.Reason, "restore again onto empty nodes") && w.AcceptLoss == ""
+		})
+	})
+	if out, err := exec.CommandContext(t.Context(), s.Program, "accept-loss", "shard-0-b", "--dir", s.Dir).CombinedOutput(); err == nil {
+		t.Errorf("the loss was accepted: %s", out)
+	}
 }
 
 // Its WAL has the same timeline as its replacement's, and perhaps the same length.
