@@ -26,6 +26,7 @@ import (
 //	block KEY SECONDS    inserts KEY and its negative in a block
 //	ask ID               looks an id up
 //
+// Unless it is told that it is "greeted" with an id, it sends a query on each new connection to learn its first.
 // It returns the id that it had noted, or "-", and "ok", the outcome, an SQLSTATE, "lost" or "deadline". After those three it closes the connection.
 type driver func(command string) (noted, answer string)
 
@@ -50,7 +51,7 @@ func startDriver(t *testing.T, needs string, args ...string) driver {
 	}
 }
 
-func pgxDriver(t *testing.T, dsn string) driver {
+func pgxDriver(t *testing.T, dsn, greeting string) driver {
 	var conn *pgx.Conn
 	return func(command string) (noted, answer string) {
 		var err error
@@ -58,7 +59,7 @@ func pgxDriver(t *testing.T, dsn string) driver {
 			if conn, err = pgx.Connect(t.Context(), dsn); err != nil {
 				return "-", "lost"
 			}
-			if conn.Ping(t.Context()) != nil { // the first id comes with the first answer
+			if greeting != "greeted" && conn.Ping(t.Context()) != nil {
 				_, conn = conn.Close(t.Context()), nil
 				return "-", "lost"
 			}

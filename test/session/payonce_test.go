@@ -79,20 +79,28 @@ type till struct {
 
 // The drivers have their default settings, and use TLS. The payers' commands are described in payers_test.go.
 func TestFiveDriversPayExactlyOnce(t *testing.T) {
-	shop := &till{Cluster: testcluster.Start(t, testcluster.Options{Shards: 2})}
+	payExactlyOnce(t, "ungreeted")
+}
+
+func TestFiveDriversPayExactlyOnceByTheGreetingsID(t *testing.T) {
+	payExactlyOnce(t, "greeted", "--greeting-id=true")
+}
+
+func payExactlyOnce(t *testing.T, greeting string, gatewayFlags ...string) {
+	shop := &till{Cluster: testcluster.Start(t, testcluster.Options{Shards: 2, GatewayFlags: gatewayFlags})}
 	shop.dsn.Store(&shop.DSNs()[0])
 	shop.Session(t, 0).Run("create table payments (k int); select create_distributed_table('payments', 'k')")
 	for _, name := range []string{"pgx", "JDBC", "psycopg", "asyncpg", "node-postgres"} {
 		p := &payer{name: name, balancer: balancer{gateway: &shop.dsn}}
 		switch name {
 		case "pgx":
-			p.do = pgxDriver(t, p.start(t, "require"))
+			p.do = pgxDriver(t, p.start(t, "require"), greeting)
 		case "JDBC":
-			p.do = startDriver(t, jdbcJar, "java", "-cp", jdbcJar, drivers+"Payer.java", jdbcURL(t, p.start(t, "require")))
+			p.do = startDriver(t, jdbcJar, "java", "-cp", jdbcJar, drivers+"Payer.java", jdbcURL(t, p.start(t, "require")), greeting)
 		case "node-postgres":
-			p.do = startDriver(t, drivers+"node_modules/pg", "node", drivers+"payer.js", p.start(t, "no-verify"))
+			p.do = startDriver(t, drivers+"node_modules/pg", "node", drivers+"payer.js", p.start(t, "no-verify"), greeting)
 		default:
-			p.do = startDriver(t, "/usr/lib/python3/dist-packages/"+name, python, drivers+"payer.py", name, p.start(t, "require"))
+			p.do = startDriver(t, "/usr/lib/python3/dist-packages/"+name, python, drivers+"payer.py", name, p.start(t, "require"), greeting)
 		}
 		shop.payers = append(shop.payers, p)
 	}

@@ -46,8 +46,10 @@ public final class Payer {
             try {
                 if (conn == null) {
                     conn = DriverManager.getConnection(args[0]);
-                    try (var first = conn.createStatement()) {
-                        first.execute("SELECT 1"); // the first id comes with the first answer
+                    if (!args[1].equals("greeted")) {
+                        try (var first = conn.createStatement()) {
+                            first.execute("SELECT 1"); // the first id comes with the first answer
+                        }
                     }
                 }
                 noted = conn.unwrap(PGConnection.class).getParameterStatus("sluice.transaction_id");

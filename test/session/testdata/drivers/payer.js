@@ -15,7 +15,7 @@ async function connect() {
     if (status.parameterName === "sluice.transaction_id") announced = status.parameterValue;
   });
   await fresh.connect();
-  await fresh.query("SELECT 1"); // the first id comes with the first answer
+  if (process.argv[3] !== "greeted") await fresh.query("SELECT 1"); // the first id comes with the first answer
   return fresh;
 }
 

@@ -1,6 +1,6 @@
 """A payer for TestFiveDriversPayExactlyOnce, whose file describes the commands.
 
-    python3 payer.py psycopg|asyncpg DSN
+    python3 payer.py psycopg|asyncpg DSN greeted|ungreeted
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import asyncpg
 import psycopg
 
 DSN = sys.argv[2]
+GREETED = sys.argv[3] == "greeted"
 ID = "sluice.transaction_id"
 
 
@@ -23,7 +24,8 @@ def on_alarm(_signal: int, _frame: FrameType | None) -> None:
 class Psycopg:
     def __init__(self) -> None:
         self.conn = psycopg.connect(DSN, autocommit=True)
-        self.conn.execute("SELECT 1")  # the first id comes with the first answer
+        if not GREETED:
+            self.conn.execute("SELECT 1")  # the first id comes with the first answer
 
     def noted(self) -> str:
         return str(self.conn.info.parameter_status(ID))
@@ -54,7 +56,8 @@ class Asyncpg:
 
     def __init__(self) -> None:
         self.conn = self.loop.run_until_complete(asyncpg.connect(DSN))
-        self.loop.run_until_complete(self.conn.execute("SELECT 1"))
+        if not GREETED:
+            self.loop.run_until_complete(self.conn.execute("SELECT 1"))
 
     def noted(self) -> str:
         return str(getattr(self.conn.get_settings(), ID))
