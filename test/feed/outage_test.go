@@ -26,9 +26,9 @@ func TestSlotsOutlastAnOutageThatIsLongerThanTheirLease(t *testing.T) {
 	signal(syscall.SIGSTOP)
 	time.Sleep(12 * time.Second)
 	signal(syscall.SIGCONT)
-	s.Await("0", "SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'dead'")
 	// That slot's commit bypassed the node, so a gateway's read may lack it before it has lapsed.
 	shard := testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
 	shard.Await("0", "SELECT count(*) FROM sluice.feed_slots WHERE name = 'dead'")
 	shard.Want("6", "SELECT count(*) FROM sluice.feed_slots WHERE holder IS NOT NULL")
+	s.Await("s0 s1 s2 s3 s4 s5", "SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots WHERE active")
 }

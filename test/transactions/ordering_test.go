@@ -21,7 +21,7 @@ func TestStatementsOnTheSameKeysStopDeadlocking(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := setUp(t, withTurns)
 			lost := func() int { return s.Stat("silent_retries") + s.Stat("restarts_sent") }
-			before := lost()
+			lostBefore, deadlocksBefore := lost(), s.Stat("deadlocks")
 			var all sync.WaitGroup
 			for range sessions {
 				c := s.another(0)
@@ -45,11 +45,12 @@ func TestStatementsOnTheSameKeysStopDeadlocking(t *testing.T) {
 			}
 			all.Wait()
 			s.want(values, fmt.Sprint(sessions*rounds, sessions*rounds, sessions*rounds), "")
-			n, most := lost()-before, sessions*rounds/3
+			const few = sessions * rounds / 3
+			n, deadlocks, most := lost()-lostBefore, s.Stat("deadlocks")-deadlocksBefore, few
 			if name == "one snapshot" {
 				most += sessions * rounds // PostgreSQL too fails whoever has waited for the rows; the second try keeps its turns
 			}
-			if t.Logf("%d attempts were lost for %d commits", n, sessions*rounds); n > most {
+			if t.Logf("%d attempts were lost for %d commits, %d of them in deadlocks", n, sessions*rounds, deadlocks); n > most || deadlocks > few {
 				t.Fail()
 			}
 		})
