@@ -145,6 +145,9 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, 66ddb834 | the same | 12 min 26 s | 13,800 | [A real race](bugs/wait-for-split-uses-up-retries.md); an import's test that met a new obstacle; and `TestScripts/views`, whose table grew between two looks, probably by autovacuum, which is now off for it |
 | Gate, 00bc2423 | the same | about 12 min | | `TestStrandedDamagedAndEmpty`, by [a race of its own](tests-that-failed-by-chance.md) |
 | Gate, 082483b4 | the same | 11 min 40 s | 12,900 | `TestSlotsOutlastAnOutageThatIsLongerThanTheirLease`, [probably by its own race](tests-that-failed-by-chance.md) |
+| Gate, the code of 4b03981b | another machine | 10 min 54 s | 11,900 | `TestARowMovesBackWhileASplitHasLeftItsCopy`, for the race above, whose fix that code lacked |
+| Gate, 6fde4c24 | the same as before, idle | 13 min 57 s | 14,400 | `TestAnUpsertOrLookupMeetsNoStray`, for [a real bug](bugs/upsert-waits-for-others-split.md) |
+| Deep, 6fde4c24 | the same | 21 min 44 s | 21,400 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 

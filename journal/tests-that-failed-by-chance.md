@@ -19,4 +19,11 @@ Several tests failed now and then on a machine at a load of about 200. Most were
 | `FilesThatPostgresRemovesAreNotMissed` | Test | Each look for the removed files opened a connection to every database, and closed none. A long wait so ended in "too many clients". It now opens them once. |
 | `RollbackThatACrashTakesBackRaisesNoAlarm` | Test | It asked for the WAL writer straight after a promotion, before that had started. It and two like it now wait for that process. |
 | `StrandedDamagedAndEmpty` | Test | The primary kept 17 files of WAL, where 16 are allowed. By reading, the tracker's slot had not moved yet: it does so at a pulse, and the test waited only for the members' slots. It now waits for all. |
-| `SlotsOutlastAnOutageThatIsLongerThanTheirLease` | Probably the test | It saw its dead slot absent, and then seven slots. That slot is made behind the node's back, so the first look may have had a snapshot from before it. Waiting for a gateway to show the slot before the outage failed once in three runs, which fits. The test now asks the shard's PostgreSQL, where it made the slot. |
+| `SlotsOutlastAnOutageThatIsLongerThanTheirLease` | Probably the test | It saw its dead slot absent, and then seven slots. That slot is made behind the node's back, so the first look may have had a snapshot from before it. Waiting for a gateway to show the slot before the outage failed once in three runs, which fits. The test now asks the shard's PostgreSQL, where it made the slot. A second reader found that this had dropped the gateway's view, which the test again checks. |
+| `ARowMovesBackWhileASplitHasLeftItsCopy` | Product | [The wait for a split](bugs/wait-for-split-uses-up-retries.md). Its last failure was on the release's code, before the fix. |
+| `AnUpsertOrLookupMeetsNoStray` | Product | [A step without tables waited](bugs/upsert-waits-for-others-split.md), on a shard that each session draws. |
+
+Reading for siblings found these, none of which had been seen to fail.
+
+- Four tests stopped a program of many threads with a bare signal, which [returns too early](ci.md#a-stopped-node-that-committed).
+- Three tests of damaged WAL slept 400 ms for the second standby. They now ask it.

@@ -179,9 +179,9 @@ func TestWorkThatAnyShardCanDoNeedsNoneInParticular(t *testing.T) {
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE a (k int)", "SELECT create_distributed_table('a', 'k')", "CREATE TABLE r AS SELECT 7 AS n", "SELECT create_reference_table('r')")
 	s.Run("SELECT FROM a WHERE k = %d", s.Int("SELECT min(g) FROM generate_series(1, 100) g WHERE sluice.shard_of(g) = 1"))
-	hung := c.Primary(t, 1).PID
-	testcluster.Check(t, syscall.Kill(hung, syscall.SIGSTOP))
-	defer func() { testcluster.Check(t, syscall.Kill(hung, syscall.SIGCONT)) }()
+	hung := c.Primary(t, 1).Name
+	testcluster.Check(t, c.Signal(hung, syscall.SIGSTOP))
+	defer func() { testcluster.Check(t, c.Signal(hung, syscall.SIGCONT)) }()
 	s.Want("7", "SELECT n FROM r")
 	// A commit's record goes to a shard that its session's number picks.
 	for range 12 {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -31,7 +30,13 @@ func (s *scene) mark() (text string) {
 	s.acknowledged = append(s.acknowledged, id)
 	s.mu.Unlock()
 	s.awaitCommits()
-	time.Sleep(400 * time.Millisecond) // until it has also been sent to the standby that nobody waits for
+	return text
+}
+
+// markAll is mark for a shard whose standbys both run. It also waits for the one that the commit did not.
+func (s *scene) markAll() (text string) {
+	text = s.mark()
+	s.awaitReplay(directly(s.t, s.primary))
 	return text
 }
 
@@ -76,7 +81,7 @@ func (s *scene) awaitDamage(since func() string) {
 func TestPrimaryThatLosesItsCurrentSegmentLosesNoCommit(t *testing.T) {
 	s := newScene(t)
 	since := s.log(s.primary)
-	segment, _ := findInWAL(s.primary, s.mark())
+	segment, _ := findInWAL(s.primary, s.markAll())
 	s.must(os.Remove(segment))
 	s.awaitDamage(since)
 	s.check()
@@ -99,7 +104,7 @@ func TestDamagedWALReplacesNoSoundCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			logs := map[string]func() string{s.primary.Name: s.log(s.primary), s.first.Name: s.log(s.first)}
-			damaged, hasSpread := resend(s, s.mark())
+			damaged, hasSpread := resend(s, s.markAll())
 			testcluster.Eventually(t, "the member to find its damage", func() bool {
 				if hasSpread(s.second) {
 					t.Fatalf("%s has got the damaged record", s.second.Name)
@@ -184,7 +189,7 @@ func TestFormerPrimaryWhoseWALWasCutCopiesAnew(t *testing.T) {
 	s := newScene(t)
 	session := cluster.Session(t, 0)
 	session.Run("DROP TABLE IF EXISTS phantom; CREATE TABLE phantom (v text); INSERT INTO phantom VALUES ('kept')")
-	text := s.mark()
+	text := s.markAll()
 	s.must(cluster.Kill(s.first.Name, s.second.Name))
 	s.flip(s.primary, text)
 	postgres := directly(t, s.primary)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -52,7 +53,7 @@ func TestARewriteDuringTheCopyLosesNoRow(t *testing.T) {
 	m, old, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t SELECT g, repeat('x', 500) FROM generate_series(1, 5000) g;
 		ALTER TABLE t SET (fillfactor = 10); CREATE TABLE staging (id int PRIMARY KEY, done bool); INSERT INTO staging VALUES (1, false)`, "")
 	process, wait := m.until("making tables", "--switch")
-	testcluster.Check(t, process.Signal(syscall.SIGSTOP))
+	testcluster.Check(t, local.Signal(syscall.SIGSTOP, process.Pid))
 	// This holds up the slot. The copy then stores its position, between measuring the tables and reading them.
 	old.Run("BEGIN; SELECT pg_current_xact_id()")
 	testcluster.Check(t, process.Signal(syscall.SIGCONT))

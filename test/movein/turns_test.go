@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -17,7 +18,7 @@ func TestAnOvertakenCommandChangesNothing(t *testing.T) {
 	m, old, cluster := start(t, schema, "")
 	process, wait := m.until("building indexes and keys", "--switch")
 	cluster.Await("t", "SELECT done > 0 FROM sluice_import.state")
-	testcluster.Check(t, process.Signal(syscall.SIGSTOP))
+	testcluster.Check(t, local.Signal(syscall.SIGSTOP, process.Pid))
 	old.Run("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'sluice import'")
 	m.must("--switch")
 	testcluster.Check(t, process.Signal(syscall.SIGCONT))

@@ -159,9 +159,8 @@ func TestAListenerOutlastsAnOutageUnlessItsNotificationsArePurged(t *testing.T) 
 	small.Heal(t)
 	hears("meanwhile")
 
-	gateway := small.PID("gateway-1")
-	testcluster.Check(t, syscall.Kill(gateway, syscall.SIGSTOP))
-	resume := func() { testcluster.Check(t, syscall.Kill(gateway, syscall.SIGCONT)) }
+	testcluster.Check(t, small.Signal("gateway-1", syscall.SIGSTOP))
+	resume := func() { testcluster.Check(t, small.Signal("gateway-1", syscall.SIGCONT)) }
 	defer resume()
 	c.Run("SELECT pg_notify('news', 'lost') FROM anchor; " + flood)
 	purged()
