@@ -27,3 +27,5 @@ Reading for siblings found these, none of which had been seen to fail.
 
 - Four tests stopped a program of many threads with a bare signal, which [returns too early](ci.md#a-stopped-node-that-committed).
 - Three tests of damaged WAL slept 400 ms for the second standby. They now ask it.
+
+`StatementsOnTheSameKeysStopDeadlocking/one_snapshot` passed with the order taken out of the code, since conflicts hid its deadlocks. It now allows 12 of those. With the order, 60 runs on busy cores had 1 to 4. Without it, eight had 8 to 30, and six failed. The test's other forms then all fail.

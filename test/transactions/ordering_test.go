@@ -45,12 +45,14 @@ func TestStatementsOnTheSameKeysStopDeadlocking(t *testing.T) {
 			}
 			all.Wait()
 			s.want(values, fmt.Sprint(sessions*rounds, sessions*rounds, sessions*rounds), "")
-			const few = sessions * rounds / 3
-			n, deadlocks, most := lost()-lostBefore, s.Stat("deadlocks")-deadlocksBefore, few
+			n, deadlocks := lost()-lostBefore, s.Stat("deadlocks")-deadlocksBefore
+			most, mostDeadlocks := sessions*rounds/3, sessions*rounds/3
 			if name == "one snapshot" {
 				most += sessions * rounds // PostgreSQL too fails whoever has waited for the rows; the second try keeps its turns
+				// Those losers would spare the others most deadlocks even without an order, so only the first tangle may have any.
+				mostDeadlocks = 2 * sessions
 			}
-			if t.Logf("%d attempts were lost for %d commits, %d of them in deadlocks", n, sessions*rounds, deadlocks); n > most || deadlocks > few {
+			if t.Logf("%d attempts were lost for %d commits, %d of them in deadlocks", n, sessions*rounds, deadlocks); n > most || deadlocks > mostDeadlocks {
 				t.Fail()
 			}
 		})
