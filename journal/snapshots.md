@@ -24,7 +24,7 @@ It has costs of its own:
 - The node must know a transaction's xid. That is one more small statement with the first write.
 - An autocommit write takes two trips to its backend, since the timestamp must follow the last lock.
 - A snapshot waits for single-shard commits in flight on its keys.
-- The running list is capped at PostgreSQL's process slots, about 1,200 here. A snapshot that needs a commit which was stuck for longer than that many others gets 40001.
+- The running list is capped at PostgreSQL's process slots, about 1,200 here. A snapshot that needs a commit which was stuck for longer than that many others [ends earlier](bugs/held-commit-expires-others-snapshots.md).
 
 We did not build marks-first in the product. Its main cost alone, the mark on a second connection, is measured below.
 

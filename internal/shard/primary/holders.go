@@ -106,9 +106,10 @@ func (t *term) spareMark() (*snapshot.Mark, wal.LSN, error) {
 // whether there is one. It needs t.mu, as do the next three functions.
 func (t *term) beginImport(b *branch) bool {
 	view := &b.Job.View
+	view.Fit(t.maxView)
 	xmin := view.Xmin()
 	for _, h := range slices.Backward(t.holders) {
-		if h.mark.Xmin() <= xmin && view.Size() <= t.maxView {
+		if h.mark.Xmin() <= xmin {
 			h.users++
 			h.importing++
 			b.holder, b.importing = h, true

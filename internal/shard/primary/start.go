@@ -109,7 +109,8 @@ func (t *term) createDatabase() error {
 	defer conn.Close(t.ctx)
 	var exists bool
 	err = conn.QueryRow(t.ctx, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = $1),
-		current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int,
+		current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int
+			+ current_setting('autovacuum_max_workers')::int + current_setting('max_worker_processes')::int,
 		rpad('PREPARE TRANSACTION', pg_size_bytes(current_setting('track_activity_query_size'))::int) || ''''`, database).Scan(&exists, &t.maxView, &t.prepare)
 	if err == nil && !exists {
 		_, err = conn.Exec(t.ctx, "CREATE DATABASE "+database)

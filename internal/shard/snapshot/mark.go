@@ -3,7 +3,7 @@
 // A built snapshot must never show a running xid as finished: a reader would
 // set "aborted" hint bits on that transaction's rows and destroy them. So a
 // View can only be made from a real snapshot, a Mark, by adding xids to its
-// in-progress list. Marks are valid for one run of PostgreSQL, since crash
+// in-progress list or ending it earlier. Marks are valid for one run of PostgreSQL, since crash
 // recovery reuses xids; whoever owns them drops them when the term ends.
 //
 // The package does no I/O.

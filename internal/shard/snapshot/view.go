@@ -37,8 +37,28 @@ func (v *View) Xmin() uint64 {
 // Size returns the length of the in-progress list, which PostgreSQL caps at its number of process slots.
 func (v *View) Size() int { return len(v.mark.running) + len(v.hidden) }
 
+// Fit shortens the in-progress list of a view from History.At to slots, which is the most transactions that can have xids at once.
+//
+// When the clock passed the view's timestamp, all that it shows had drawn their xids, those of subtransactions too, and all
+// that it lists were unfinished. So at most slots of the listed xids are that old, and the view can end at the next one.
+func (v *View) Fit(slots int) {
+	if v.Size() <= slots {
+		return
+	}
+	m := &Mark{xmin: v.Xmin(), xmax: v.mark.xmax, running: v.listed()}
+	if len(m.running) > slots {
+		m.xmax, m.running = m.running[slots], m.running[:slots]
+	}
+	*v = View{mark: m}
+}
+
+func (v *View) listed() []uint64 {
+	xids := slices.Concat(v.mark.running, v.hidden)
+	slices.Sort(xids)
+	return slices.Compact(xids)
+}
+
 // Equal reports whether m, read back after an import, is this view.
 func (v *View) Equal(m *Mark) bool {
-	running := slices.Sorted(slices.Values(slices.Concat(v.mark.running, v.hidden)))
-	return m.xmin == v.Xmin() && m.xmax == v.mark.xmax && slices.Equal(m.running, running)
+	return m.xmin == v.Xmin() && m.xmax == v.mark.xmax && slices.Equal(m.running, v.listed())
 }
