@@ -1,11 +1,13 @@
-# Hot shard restarts strangers
+# A busy shard restarted strangers
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model following up a reading of the code.
 
-**How it shows.** One shard is far slower than the rest under load, and a transaction that waits for it keeps one of another shard's last backends.
+**How it showed.** With no fault, 4% of interactive transfers got 40001 beside one shard whose processors others had saturated.
 
-**Cause.** The [bulkhead](../bulkhead.md) treats a slow shard as it does a silent one.
+**Cause.** The [bulkhead](../bulkhead.md) rolls back whoever waits for a straggler and keeps a scarce backend. It treated a shard that is slow for its load as one that is faulty.
 
-**Fix.** None yet. The proposal: spare exposed transactions unless the shard is silent, and keep new ones for a slow shard at the gateway instead.
+**Fix.** Answers already tell whether their shard lacks processors. While a slow shard says so, a transaction makes way only if it can be retried silently, with time to spare. Sparing transactions at every slow shard was proposed. That would have undone what the bulkhead gains beside a primary that keeps pausing, or a bad link.
 
-**Test.** None yet, since it takes load or a race.
+**Cost.** Those that wait for the busy shard keep their backends elsewhere, so new transactions there are delayed or refused, as under any overload.
+
+**Test.** `TestOnlyATransactionThatCanBeRetriedMakesWayForLoad` in `internal/gateway/txn`, and `TestOnlyASlowShardThatLacksProcessorsIsOverloaded` in `internal/gateway/straggler`.

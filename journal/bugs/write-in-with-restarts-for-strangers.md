@@ -1,11 +1,15 @@
-# Write in with restarts for strangers
+# A write in WITH restarted for strangers' commits
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model running a job queue on the release 0.6.0.
 
-**How it shows.** At `REPEATABLE READ`, after a write, a statement updates a table in `WITH` and also scans it, while others commit to that table on several shards.
+**How it showed.** At `REPEATABLE READ`, after an insert, a statement updated its own row in `WITH` and also scanned that table. Up to a third of such transactions got 40001 while others committed other rows on several shards.
 
-**Cause.** By reading, the branch imports its snapshot without waiting for prepared commits on other keys, which a later step then needs.
+**Cause.** A branch that imports a snapshot first waits for the commits that may belong in it, on any key. It did not while its transaction held commits back on another shard, lest the two wait for each other. A later step then found such a commit missing.
 
-**Fix.** None yet. The proposal: wait for the commits on what the later steps read, before any hold is taken.
+**Fix.** It waits then too. It asks an undecided commit's home at once, which breaks that circle, and gives up after half the time for which a gate lasts. Waiting only for what the later steps read was proposed, but the transaction's later statements would have had the same fault.
 
-**Test.** None yet, since it takes load or a race.
+That alone changed nothing in the script. The gateway also lets an import skip those commits if such transactions have the habit of reading nothing after their first write, and it did not count a statement's later steps as reading. Now it does.
+
+**Cost.** The wait that every other import has, mostly one round trip.
+
+**Test.** `TestImportWaitsForACommitOnOtherKeysWhileItsAttemptHoldsOthersBack` in `internal/shard/core`, and `TestALaterStepThatScansCountsAsReadingAfterAWrite` in `internal/gateway/txn/attempt`.

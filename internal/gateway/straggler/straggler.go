@@ -42,7 +42,9 @@ type Shard struct {
 	asked atomic.Int64
 	heard atomic.Bool
 	// suspect says that it has a score.
-	suspect      atomic.Bool
+	suspect atomic.Bool
+	// strained counts down the periods for which a lack of processors explains its delay.
+	strained     atomic.Int32
 	sum, samples atomic.Int64
 	state        atomic.Uint32
 
@@ -76,6 +78,16 @@ func (s *Shard) Answered(delay time.Duration) {
 		s.samples.Add(1)
 	}
 }
+
+// Strained notes that an answer has told of a lack of processors.
+func (s *Shard) Strained() {
+	if s.strained.Load() != memory {
+		s.strained.Store(memory)
+	}
+}
+
+// Overloaded reports whether the shard is Slow for its load, and so has no fault.
+func (s *Shard) Overloaded() bool { return s.State() == Slow && s.strained.Load() > 0 }
 
 // State returns the verdict of the last period.
 func (s *Shard) State() State { return State(s.state.Load()) }
@@ -114,6 +126,9 @@ func Judge(shards []*Shard) (f Findings) {
 
 func (s *Shard) endPeriod() {
 	s.fresh = max(s.fresh-1, 0)
+	if s.strained.Load() > 0 {
+		s.strained.Add(-1)
+	}
 	if sum, samples := s.sum.Swap(0), s.samples.Swap(0); samples > 0 {
 		s.delay, s.fresh = time.Duration(sum/samples), memory
 	}

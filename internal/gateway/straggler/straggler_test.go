@@ -112,3 +112,19 @@ func TestWhatMakesNoStraggler(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlowShardThatLacksProcessorsIsOverloaded(t *testing.T) {
+	var c cluster
+	c.pass(worst, ms, 100*ms, ms)
+	slow := c.shards[1]
+	if slow.Overloaded() {
+		t.Error("it is overloaded with processors to spare")
+	}
+	slow.Strained()
+	if c.pass(onset, ms, 100*ms, ms); !slow.Overloaded() {
+		t.Error("its load is taken for a fault")
+	}
+	if c.pass(onset, ms, silent, ms); slow.Overloaded() {
+		t.Error("its silence is taken for load")
+	}
+}

@@ -36,6 +36,11 @@ func (t *Txn) makeWay(named ...int) error {
 		t.place.WaitsFor(shard)
 		// Those who queue behind a table's lock are what makes backends short.
 		insists := t.core.Precedes() && cluster.Conduct(shard).State() == straggler.Slow
+		// Load is no fault, and so no reason for a 40001.
+		if cluster.Conduct(shard).Overloaded() {
+			t.configure() // results may have left since the last step
+			insists = insists || !t.core.MayRetrySoon()
+		}
 		if insists || t.returnPass != nil || !t.core.CrowdsOutside(shard) {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/timestamp"
 	"github.com/sluicedb/sluice/internal/trace"
 	"github.com/sluicedb/sluice/internal/txid"
@@ -188,6 +189,9 @@ func (r *receiver) done(c *attempt.Call, payload []byte) error {
 	m := r.txn.manager
 	m.config.Shards.Observe(timestamp.Max(done.Clock, timestamp.Max(done.At, done.Commit)))
 	r.conduct.Answered(m.report(r.stream.Shard, c, &done))
+	if done.Strain != strain.Easy {
+		r.conduct.Strained()
+	}
 	m.pace(done.Strain)
 	r.txn.path.Trip(r.stream.Shard, c.SentAt, time.Since(epoch), &done.Stay)
 	r.txn.large = r.txn.large || c.Large()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shardwire"
@@ -216,4 +217,30 @@ func TestStalledReaderFreesItsShard(t *testing.T) {
 	if s.Retry(Restart("too late")) == nil {
 		t.Error("an exposed transaction was replayed")
 	}
+}
+
+func TestOnlyATransactionThatCanBeRetriedMakesWayForLoad(t *testing.T) {
+	s, cluster := newStage(t, ReadCommitted, nil), manager.config.Shards
+	s.answer(func(p *peer, r *shardwire.Request) bool {
+		p.Send(&shardwire.Done{Rows: rowsOf(r), HasXid: true, Joins: true, Short: true})
+		return true
+	})
+	s.want("", s.run(batch(write(0))))
+	for giveBack := cluster.TakePass(1); giveBack != nil; giveBack = cluster.TakePass(1) {
+		defer giveBack()
+	}
+	// makesWay returns what a wait for shard 1 gets while that is overloaded.
+	makesWay := func(retryTimeout time.Duration) error {
+		s.options.RetryTimeout = retryTimeout
+		for busy := cluster.Conduct(1); ; time.Sleep(time.Millisecond) {
+			cluster.Conduct(0).Answered(time.Millisecond)
+			busy.Strained()
+			busy.Answered(time.Hour)
+			if before, err := cluster.HasStragglers() && busy.Overloaded(), s.makeWay(1); before && busy.Overloaded() {
+				return err
+			}
+		}
+	}
+	s.want("", makesWay(time.Millisecond))
+	s.want("40001", makesWay(time.Hour))
 }

@@ -81,6 +81,8 @@ type Core struct {
 	codeChanged uint64
 	// changing counts the open branches that change the schema, and landing those whose commit may be visible already.
 	changing, landing int
+	// signUntil is the end of the last signingSpan.
+	signUntil time.Duration
 	// excluding has the branches that may have locked a table against readers.
 	excluding    map[*Branch]struct{}
 	hidden       hiddenLocks

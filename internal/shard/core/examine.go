@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
@@ -45,6 +46,20 @@ func (c *Core) examine(b *Branch) bool {
 	c.Counts.Examinations++
 	c.emit(Examine, b)
 	return true
+}
+
+// signingSpan is for how long all transactions sign, once a statement that mayNest has begun.
+const signingSpan = time.Minute
+
+// signs returns a Job's Signs. One that is never examined signs too while others' exception handlers might be blamed for its savepoints.
+func (c *Core) signs(b *Branch, job *Job) bool {
+	s, t := &b.sight, &b.txn
+	examinable := s.Repeatable() || !s.CodeSaw.IsZero()
+	if examinable && slices.ContainsFunc(job.Statements, mayNest) {
+		c.signUntil = c.now + signingSpan
+	}
+	forOthers := c.now < c.signUntil && s.Mode != shardwire.Bare && !b.Request.Flags.Has(shardwire.Postponed)
+	return (examinable || forOthers) && (t.nests || t.savepoints > 0) && !t.readOnly
 }
 
 // mayNest reports whether s may begin subtransactions, which cannot be told from those that others have ended meanwhile.

@@ -228,6 +228,7 @@ func (a *Attempt) Send(r *Run) error {
 	if len(r.Statements) > 1 {
 		r.parts = make([]part, len(r.Statements))
 	}
+	wroteBefore := a.wrote
 	for i := range r.Statements {
 		s, p := &r.Statements[i], &r.parts[i]
 		p.step, p.next = i, -1
@@ -242,7 +243,7 @@ func (a *Attempt) Send(r *Run) error {
 			s.Access.Row = 0
 			s.Access.Grip &^= shardwire.Pointed
 		}
-		a.view.sawLater = a.view.sawLater || a.wrote && !s.Joined && !s.exempt()
+		a.view.sawLater = a.view.sawLater || (wroteBefore || a.wrote && !s.Joined) && !s.exempt()
 		a.wrote, a.wroteRows = a.wrote || s.Changes(), a.wroteRows || s.mayWrite() && !r.OnlyDDL && !s.onlyLocks()
 		a.history.ask(s)
 	}

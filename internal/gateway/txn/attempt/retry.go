@@ -293,11 +293,16 @@ func (a *Attempt) mayRetry() bool {
 	return a.env.Replayable() && a.history.until == 0 && a.retryTimeout() >= minPatience
 }
 
-// mayGamble reports whether the attempt may take a shortcut that a surprise turns into a retry.
-func (a *Attempt) mayGamble() bool {
+// MayRetrySoon reports whether a failure now would be retried with time to spare.
+func (a *Attempt) MayRetrySoon() bool {
 	h := &a.history
 	early := h.until == 0 || h.until-a.env.Now() > a.retryTimeout()/2
-	return !h.cautious && early && a.env.Replayable() && a.retryTimeout() >= minPatience && len(a.savepoints.open) == 0
+	return early && a.env.Replayable() && a.retryTimeout() >= minPatience
+}
+
+// mayGamble reports whether the attempt may take a shortcut that a surprise turns into a retry.
+func (a *Attempt) mayGamble() bool {
+	return !a.history.cautious && len(a.savepoints.open) == 0 && a.MayRetrySoon()
 }
 
 func (a *Attempt) retryTimeout() time.Duration {

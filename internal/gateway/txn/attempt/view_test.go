@@ -255,3 +255,16 @@ func TestVictimWhoseCancelCameTooLateCanBeOneAgain(t *testing.T) {
 	deadlock()
 	s.expect("1: Cancel")
 }
+
+func TestALaterStepThatScansCountsAsReadingAfterAWrite(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	s.ran(insert(0))
+	s.start(&Run{Batch: Batch{Statements: []Statement{update(1, 5)}, More: true}})
+	s.succeed(1)
+	if s.SawAfterWriting() {
+		t.Error("a row that was found by its key counts")
+	}
+	if s.batch(joined(read(0, tableA))); !s.SawAfterWriting() {
+		t.Error("the scan does not count")
+	}
+}
