@@ -1,11 +1,13 @@
-# Failed savepoint keeps locks
+# A failed savepoint kept its locks on other shards
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model trying other systems' bug reports on the release 0.6.0.
 
-**How it shows.** After an error inside a savepoint, its row locks on other shards stay until the client rolls back, so `SKIP LOCKED` skips those rows.
+**How it showed.** After an error inside a savepoint, `SKIP LOCKED` skipped that savepoint's rows on other shards until the client rolled back.
 
-**Cause.** Only the failing statement's shard undoes the savepoint at once. The others hear of it with `ROLLBACK TO`.
+**Cause.** Only the failing statement's shard undoes the savepoint at once. The others heard of it with `ROLLBACK TO`.
 
-**Fix.** None yet. The proposal: undo the innermost savepoint everywhere at the error.
+**Fix.** The gateway rolls the innermost savepoint back everywhere before it reports the error. It waits a second at most, and a slow shard then goes on by itself. A branch whose last act was that rollback is not asked again. A cursor that was opened inside the savepoint and is still streaming from its branch puts this off until `ROLLBACK TO`, which alone may end it.
 
-**Test.** `TestTheLocksOfASavepointThatHasFailed` in `test/known` is expected to fail.
+**Cost.** An error and its `ROLLBACK TO` take as many round trips as before. One that a full `ROLLBACK` follows takes one more, if the savepoint has reached another shard.
+
+**Test.** `TestTheLocksOfASavepointThatHasFailed` in `test/known`, and `TestAnErrorUndoesItsSavepointOnOtherShardsOnce` in `internal/gateway/txn/attempt`.

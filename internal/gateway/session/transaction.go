@@ -225,9 +225,12 @@ func (s *session) abort(cause error) *sqlerr.Error {
 	}
 	inDoubt := func() bool { return tx.committing && e.Code == sqlerr.CodeUnknown }
 	if n := len(tx.savepoints); n > 0 && !tx.ending && !inDoubt() {
-		s.settings.RollBack(tx.savepoints[n-1].settings)
+		innermost := &tx.savepoints[n-1]
+		s.settings.RollBack(innermost.settings)
 		tx.failed, tx.committing = true, false
 		s.adopt()
+		s.txn.UndoFailed(innermost.name)
+		s.returnLocks(innermost.lent)
 		return e
 	}
 	if err := s.rollback(); err != nil {

@@ -30,12 +30,15 @@ var readEverything = []shardwire.Statement{{SQL: "SELECT", Access: shardwire.Acc
 
 func (a *Attempt) holdForAnchor() {
 	a.view.anchor, a.fragileSince = anchoring, a.env.Now()
-	a.goTo(anchorHeld)
-	a.askTick()
+	a.beginHolds(anchorHeld)
 	a.askLockers(shardwire.Request{Statements: readEverything, Flags: shardwire.Hold})
 }
 
 func (a *Attempt) takeAnchor() {
+	if a.holds.spoilt {
+		a.holdForAnchor()
+		return
+	}
 	a.view.at = timestamp.Max(a.tick, a.env.Clock())
 	a.goTo(anchored)
 	a.askLockers(shardwire.Request{Statements: readEverything, View: shardwire.View{Mode: shardwire.Exact, At: a.view.at}})

@@ -201,6 +201,7 @@ type try struct {
 	ticking  bool
 	tick     timestamp.Timestamp
 	deadline time.Duration
+	holds    holdRounds
 	result   error
 	// fragileSince is when an operation that has Grace began.
 	fragileSince time.Duration
@@ -278,7 +279,12 @@ func (a *Attempt) Busy() bool { return a.stage != free }
 func (a *Attempt) Result() error { return a.result }
 
 // Deadline returns when Expire is due, or zero.
-func (a *Attempt) Deadline() time.Duration { return a.deadline }
+func (a *Attempt) Deadline() time.Duration {
+	if due := a.holds.due; due != 0 && (a.deadline == 0 || due < a.deadline) {
+		return due
+	}
+	return a.deadline
+}
 
 // Awaited yields the calls with statements that the running operation waits for.
 func (a *Attempt) Awaited() iter.Seq[*Call] {
@@ -355,7 +361,9 @@ func (a *Attempt) advance() {
 		case quiescing:
 			err = a.rewindBranches()
 		case rewinding:
-			a.failure = nil
+			if !a.savepoints.early {
+				a.failure = nil
+			}
 			a.goTo(free)
 
 		case ending:
@@ -385,7 +393,7 @@ func (a *Attempt) waits() bool {
 func (a *Attempt) goTo(next stage) {
 	clear(a.awaited)
 	a.awaited = a.awaited[:0]
-	a.deadline, a.unconfirmed = 0, timestamp.Timestamp{}
+	a.deadline, a.unconfirmed, a.holds = 0, timestamp.Timestamp{}, holdRounds{}
 	a.stage = next
 	if next == free {
 		a.run = nil
@@ -456,6 +464,10 @@ func (a *Attempt) Ticked(serial uint64, tick timestamp.Timestamp) {
 
 // Expire ends the wait whose Deadline has passed, if any has.
 func (a *Attempt) Expire() {
+	if due := a.holds.due; due != 0 && a.env.Now() >= due {
+		a.giveWay()
+		a.advance()
+	}
 	if a.deadline == 0 || a.env.Now() < a.deadline {
 		return
 	}

@@ -50,6 +50,8 @@ type Call struct {
 	recent bool
 	// savepoints are the branch's once the Prefix has run.
 	savepoints []uint64
+	// rewinds, unless zero, is the one that it rolls back to.
+	rewinds uint64
 }
 
 type callState byte

@@ -2,16 +2,55 @@ package attempt
 
 import (
 	"slices"
+	"time"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
 )
 
+const (
+	// holdPatience is how long some shards hold commits back while others, or the oracle, have yet to answer. It doubles with each round.
+	holdPatience = 200 * time.Millisecond
+	// maxHoldRounds is how often they give way. After that the wait is plain slowness, which only the shards' own limit ends.
+	maxHoldRounds = 3
+)
+
+// holdRounds follows the tries at having several shards hold commits back at one moment.
+type holdRounds struct {
+	// due is when the shards that have answered are to give way, and spoilt says that some have.
+	due    time.Duration
+	spoilt bool
+	past   int
+}
+
+// beginHolds starts a round, in the stage that waits for it.
+func (a *Attempt) beginHolds(waiting stage) {
+	last := a.holds
+	a.goTo(waiting)
+	if last.spoilt {
+		a.holds.past = last.past + 1
+	}
+	if a.holds.past < maxHoldRounds {
+		a.holds.due = a.env.Now() + holdPatience<<a.holds.past
+	}
+	a.askTick()
+}
+
+// giveWay keeps a silent shard from stopping the commits of sound ones. A new round begins once it has answered.
+func (a *Attempt) giveWay() {
+	a.holds.due = a.env.Now() + holdPatience
+	for _, c := range slices.Clone(a.awaited) {
+		if s := c.stream; s.held && !s.busy() && a.stage != free {
+			a.holds.spoilt = true
+			a.errand(s, shardwire.Request{})
+		}
+	}
+}
+
 // holdCommits has the wave's gated branches stop the commits on what the statement reads there.
 func (a *Attempt) holdCommits() {
 	r := a.run
-	a.goTo(gating)
-	a.askTick()
+	a.beginHolds(gating)
 	for _, s := range r.wave.gated {
 		hold := shardwire.Request{Flags: shardwire.Hold | r.Flags&shardwire.Bulk}
 		for _, part := range slices.Concat(r.statements(), r.Later) {
@@ -27,6 +66,10 @@ func (a *Attempt) holdCommits() {
 
 // gateAtSnapshot takes a snapshot that covers every commit that a gated shard has shown.
 func (a *Attempt) gateAtSnapshot() {
+	if a.holds.spoilt {
+		a.holdCommits()
+		return
+	}
 	r, v := a.run, &a.view
 	v.at = timestamp.Max(a.tick, a.env.Clock())
 	v.stale = false

@@ -75,3 +75,20 @@ func TestAnAbortThatComesTooLateLeavesTheCommitKnown(t *testing.T) {
 		t.Error("its caller would report an error")
 	}
 }
+
+func TestAnErrorUndoesItsSavepointOnOtherShardsOnce(t *testing.T) {
+	s := newScript(t, ReadCommitted)
+	s.wantCode("", s.Savepoint("s"))
+	s.ran(insert(0))
+	s.batch(insert(1))
+	s.answer(1, shardwire.Done{Failure: shardwire.Failed, Completed: 1})
+	s.Fail(errTimeout)
+	s.log = nil
+	s.UndoFailed("s")
+	s.expect("0: latest [ROLLBACK TO s0]", "1: latest [ROLLBACK TO s0]")
+	s.succeed(0, 1)
+	s.wantCode(sqlerr.CodeCanceled, s.Failure())
+	s.wantCode("", s.RollbackTo("s"))
+	s.expect()
+	s.wantCode("", s.Failure())
+}

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -25,6 +26,8 @@ const (
 type savepoints struct {
 	open       []savepoint
 	lastSerial uint64
+	// early says that the last rollback was UndoFailed's, which leaves the attempt failed.
+	early bool
 }
 
 // savepoint goes by its depth on a branch. The serial tells it from earlier ones at that depth.
@@ -93,7 +96,31 @@ func (a *Attempt) RollbackTo(name string) error {
 	if a.doomed {
 		return Unrestored(a.failure)
 	}
-	a.savepoints.open = a.savepoints.open[:depth+1]
+	a.beginRollback(depth, false)
+	return nil
+}
+
+// UndoFailed follows an error inside a savepoint. PostgreSQL frees that savepoint's locks at once, so the branches that
+// have not failed begin to roll back too. It reports whether there are any. RollbackTo must still follow.
+func (a *Attempt) UndoFailed(name string) bool {
+	depth, err := a.savepoints.depthOf(name)
+	if err != nil || a.doomed || a.Busy() {
+		return false
+	}
+	p := a.savepoints.open[depth]
+	keeps := func(s *Stream) bool { return s.failure == nil && s.reached(p) && !s.rewoundTo(p) }
+	// Only RollbackTo ends the cursors that were opened since.
+	streams := func(s *Stream) bool { return s.busy() && s.reached(p) && !s.call.dropped() }
+	if !slices.ContainsFunc(a.streams, keeps) || slices.ContainsFunc(a.streams, streams) {
+		return false
+	}
+	a.failure = cmp.Or(a.failure, error(ErrFailed))
+	a.beginRollback(depth, true)
+	return true
+}
+
+func (a *Attempt) beginRollback(depth int, early bool) {
+	a.savepoints.open, a.savepoints.early = a.savepoints.open[:depth+1], early
 	a.tables.rollBack(a.savepoints.open[depth].serial)
 	a.result = nil
 	a.goTo(quiescing)
@@ -105,7 +132,6 @@ func (a *Attempt) RollbackTo(name string) error {
 		}
 	}
 	a.advance()
-	return nil
 }
 
 // Unrestored returns the error of a rollback to a savepoint that something has stopped.
@@ -119,7 +145,17 @@ func Unrestored(cause error) error {
 // streamsBefore reports whether a busy branch only has an open result from before a savepoint, which has not reached it.
 func (s *Stream) streamsBefore(p savepoint) bool {
 	c := s.call
-	return c.Run != nil && !c.Run.dropped && !s.held && !slices.Contains(s.savepoints, p.serial) && !slices.Contains(c.savepoints, p.serial)
+	return c.Run != nil && !c.Run.dropped && !s.held && !s.reached(p)
+}
+
+// reached reports whether a savepoint has been sent to s.
+func (s *Stream) reached(p savepoint) bool {
+	return slices.Contains(s.savepoints, p.serial) || s.busy() && slices.Contains(s.call.savepoints, p.serial)
+}
+
+// rewoundTo reports whether the last thing that s has done was to roll back to a savepoint.
+func (s *Stream) rewoundTo(p savepoint) bool {
+	return s.call != nil && s.call.rewinds == p.serial && s.call.Finished() && s.call.Err == nil
 }
 
 // Grace returns how much longer the caller should wait before it heeds a cancel or a timeout.
@@ -153,12 +189,13 @@ func (a *Attempt) rewindBranches() error {
 	depth := len(a.savepoints.open) - 1
 	for _, s := range slices.Clone(a.streams) {
 		switch {
-		case !s.branch || a.stage != rewinding:
+		case !s.branch || a.stage != rewinding || s.rewoundTo(a.savepoints.open[depth]):
 		case depth < len(s.savepoints) && s.savepoints[depth] == a.savepoints.open[depth].serial:
 			s.savepoints = s.savepoints[:depth+1]
 			statement := savepointStatement("ROLLBACK TO", depth)
 			statement.Options = shardwire.Rewinds
-			a.errand(s, shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s), TableLocks: a.tables.nominal()})
+			request := shardwire.Request{Statements: []shardwire.Statement{statement}, View: a.plainView(s), TableLocks: a.tables.nominal()}
+			a.errand(s, request).rewinds = a.savepoints.open[depth].serial
 		case s.failure != nil && s.call.began && !s.restarts && slices.Contains(s.call.savepoints, a.savepoints.open[depth].serial):
 			a.close(s) // it has nothing from before the savepoint
 		case s.failure != nil:
