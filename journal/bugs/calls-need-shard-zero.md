@@ -1,11 +1,13 @@
-# Calls need shard zero
+# DO, CALL and EXECUTE needed shard 0
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model recording histories under faults on the release 0.6.0.
 
-**How it shows.** While shard 0 is down, `DO`, `CALL` and some uses of `EXECUTE` get 40001, although their rows are on other shards. Call a function instead.
+**How it showed.** While shard 0 was down they got 40001, although their rows were on other shards. The same code worked as a function.
 
-**Cause.** Each asks shard 0 by its number, where other statements take a stand-in.
+**Cause.** Each asked shard 0 by its number, where other statements take a stand-in.
 
-**Fix.** None yet. The proposal: let any shard do.
+**Fix.** A block or procedure that names no plain table, sequence or catalog runs on another shard while shard 0 is silent. So does the check of `EXECUTE`'s arguments, unless they have users' types, whose ids differ between shards.
 
-**Test.** `TestCallsWhileShardZeroIsDown` in `test/known` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestCallsWhileShardZeroIsDown` in `test/known`.

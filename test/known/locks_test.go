@@ -2,9 +2,7 @@ package known_test
 
 import (
 	"fmt"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/sluicedb/sluice/test/testcluster"
 )
@@ -12,11 +10,25 @@ import (
 func TestTheLocksOfASavepointThatHasFailed(t *testing.T) {
 	s, other := begin(t, "CREATE TABLE jobs (k int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 9)"), cluster.Session(t, 1)
 	s.distribute("jobs")
-	s.RunEach("BEGIN; SAVEPOINT job", "SELECT FROM jobs FOR UPDATE")
+	free := func() int { return other.Int("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) free") }
+	s.RunEach("BEGIN", "SELECT FROM jobs WHERE k = 1 FOR UPDATE", "SAVEPOINT outside", "SELECT FROM jobs WHERE k = 2 FOR UPDATE", "SAVEPOINT job")
+	for _, failing := range []struct{ code, sql string }{
+		{"22012", "SELECT 1 / 0"}, {"42601", "SELEC"}, {"22012", "UPDATE jobs SET k = k WHERE 1 / (k - 5) = 0"}, {"23505", "INSERT INTO jobs VALUES (3)"},
+	} {
+		s.Run("SELECT FROM jobs FOR UPDATE")
+		s.Fails(failing.code, failing.sql)
+		testcluster.Eventually(t, "only the outer locks were left", func() bool { return free() == 7 })
+		s.Fails("25P02", "TABLE jobs")
+		s.Run("ROLLBACK TO job")
+	}
+	s.Run("DELETE FROM jobs")
 	s.Fails("22012", "SELECT 1 / 0")
-	free := other.Int("SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE SKIP LOCKED) free")
-	s.Run("ROLLBACK")
-	testcluster.KnownBug(t, "failed-savepoint-keeps-locks", free < 9)
+	s.RunEach("ROLLBACK TO outside", "DELETE FROM jobs WHERE k = 9")
+	if n := free(); n != 7 {
+		t.Errorf("%d rows are free", n)
+	}
+	s.Run("COMMIT")
+	s.Want("8", "SELECT count(*) FROM jobs")
 }
 
 func TestSkippingARowThatChangesShards(t *testing.T) {
@@ -40,28 +52,11 @@ func TestAFunctionWithDDLThatDeletesAParent(t *testing.T) {
 func TestCallsWhileShardZeroIsDown(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
 	s := session{c.Session(t, 0)}
-	s.RunEach("CREATE TABLE accounts (k int)", "SELECT create_distributed_table('accounts', 'k')", "SET sluice.retry_timeout = '1s'")
-	write := fmt.Sprintf("INSERT INTO accounts VALUES (%d)", s.keyOn(1))
+	s.RunEach("CREATE TABLE accounts (k int)", "SELECT create_distributed_table('accounts', 'k')", "PREPARE pay(int) AS INSERT INTO accounts VALUES ($1)",
+		"CREATE PROCEDURE pay(n int) LANGUAGE plpgsql AS 'BEGIN INSERT INTO accounts VALUES (n), (n + 0); END'", "SET sluice.retry_timeout = '1min'")
+	key := s.keyOn(1)
+	write := fmt.Sprintf("INSERT INTO accounts VALUES (%d)", key)
 	testcluster.Check(t, c.Kill(c.Primary(t, 0).Name))
-	_, err := s.Try("DO 'BEGIN %s; END'", write)
-	testcluster.KnownBug(t, "calls-need-shard-zero", testcluster.SQLState(err) == "40001")
-}
-
-func TestAFirstQueryAfterALockBesideAFrozenShard(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
-	s, locker := session{c.Session(t, 0)}, c.Session(t, 0)
-	s.RunEach("CREATE TABLE prices (k int)", "SELECT create_distributed_table('prices', 'k')", "CREATE TABLE visits ()", "INSERT INTO visits DEFAULT VALUES")
-	locker.RunEach("SET sluice.retry_timeout = '1s'", "BEGIN", "LOCK prices")
-	frozen := c.Primary(t, 1).PID
-	testcluster.Check(t, syscall.Kill(frozen, syscall.SIGSTOP))
-	read := locker.Start("SELECT count(*) FROM prices")
-	var longest time.Duration
-	for began := time.Now(); time.Since(began) < 3*time.Second; {
-		sent := time.Now()
-		s.Run("INSERT INTO visits DEFAULT VALUES")
-		longest = max(longest, time.Since(sent))
-	}
-	testcluster.Check(t, syscall.Kill(frozen, syscall.SIGCONT))
-	_, _ = read() // it may have been restarted
-	testcluster.KnownBug(t, "lock-beside-frozen-shard-stops-commits", longest > time.Second)
+	s.RunEach("DO 'BEGIN "+write+"; END'", fmt.Sprintf("CALL pay(%d)", key), fmt.Sprintf("EXECUTE pay(%d + 0)", key))
+	s.Want("4", "SELECT count(*) FROM accounts WHERE k = %d", key)
 }

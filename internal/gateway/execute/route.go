@@ -116,6 +116,8 @@ func (r *Run) resolve(route *physical.Route) []target {
 			r.targets = slices.Insert(r.targets, 0, target{})
 		}
 		r.targets[0].keys = shardwire.Keys{All: true}
+	case len(r.targets) == 0 && route.RatherFirst:
+		r.targets = append(r.targets, target{shard: r.firstOrStandIn(), keys: shardwire.Keys{All: true}})
 	case len(r.targets) == 0:
 		r.targets = append(r.targets, target{shard: r.anyShard()})
 	case len(r.targets) == 1:
@@ -148,6 +150,13 @@ func (r *Run) anyShard() int {
 		return shard
 	}
 	return near
+}
+
+func (r *Run) firstOrStandIn() int {
+	if shard := r.x.cluster.FirstOrStandIn(r.env.anyShard()); shard < r.env.Catalog.Shards && len(r.env.Catalog.Temporary) == 0 {
+		return shard
+	}
+	return 0
 }
 
 // appendTargets sorts hashes, and appends the shards that own them, in ascending order.

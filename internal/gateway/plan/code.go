@@ -25,7 +25,10 @@ func (s source) callingBlock(code string, u catalog.Usage) *Query {
 		return nil
 	}
 	q := s.codeQuery("DO", "DO "+sqltext.Literal(body), f)
-	q.Whole.Route.First, q.Modifies, q.Sets = true, true, f.Sets
+	var t traits
+	s.addFunction(&t, f)
+	q.Whole.Route = physical.Route{First: t.shardZero || t.oids || s.catalog.HiddenOnZero, RatherFirst: true}
+	q.Modifies, q.Sets = true, f.Sets
 	return q
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -130,7 +131,11 @@ func (s *session) assignments(execute *statement, args []plan.Expression, types 
 		bare[i], brackets[i] = withoutDomains(s.env.Catalog, oid)
 	}
 	bind := pgwire.TextBind(oidArray(sources), oidArray(types), oidArray(bare))
-	messages, err := s.ask(0, s.settings.Current, shardwire.Statement{SQL: assignmentsSQL, Bind: bind, Access: shardwire.Harmless})
+	shard := anyShard
+	if slices.ContainsFunc(slices.Concat(sources, types), func(oid uint32) bool { return oid >= catalog.FirstUserOID }) {
+		shard = 0 // the others have ids of their own for such types
+	}
+	messages, err := s.ask(shard, s.settings.Current, shardwire.Statement{SQL: assignmentsSQL, Bind: bind, Access: shardwire.Harmless})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,6 +9,8 @@ type Route struct {
 	// All is every shard, and First is shard 0. With either, shardwire.Keys is All.
 	All, First bool
 	Keys       []Key
+	// RatherFirst, if nothing else is named, is shard 0 while that answers, since stored code makes fewer calls there. Keys is All.
+	RatherFirst bool `json:",omitempty"`
 	// Arrays, in the Route of a whole statement, are the parameters in which it looks up any column. They name no shards.
 	Arrays []Key
 }
