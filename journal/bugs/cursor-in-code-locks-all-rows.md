@@ -12,14 +12,16 @@
 
 **Holes in the second.** A model trying it got 42501 for a role with no right to the key, and 42883 for a key with a collation. Such queries lock all their rows again.
 
+**With `LIMIT`.** Rows that are skipped do not count, so no short list is sure to be enough. The first query lists 64 more than it needs, and the answer has the `LIMIT` and `OFFSET` itself. A full list is the first row of a recursive query, whose next step PostgreSQL takes only if the list runs out. That runs the query with its locks and its limit, without the listed rows or those that the transaction has written. So workers that pass over each other's rows make a bounded number of calls, and then claim as a client does. Such a later list can lock more than is fetched, and leaves out rows that the transaction wrote before the cursor was opened. The first version had just one later list, and gave three rows for five when the code had rewritten most of that too.
+
 **Not built.**
 
 | Idea | Why not |
 | --- | --- |
-| The same for a query with `LIMIT` | Rows that are skipped do not count, so the first query would have to read all that match. A job queue would be scanned for each job. |
+| Listing all that match, under a `LIMIT` | A job queue would be scanned for each job. |
 | The same for any join or subquery | The second query must see the tables that it does not lock as the first did. That holds only at `REPEATABLE READ`, and if the statement writes none of them. |
 | Cursors on the shards | They would have to outlive the calls' savepoints, on a backend that is itself waiting. |
 
-**Tests.** `locks_test.go` in `test/calls`, and `calling_fetches.sql` in `test/sql`. `TestTheLocksOfACursorWithALimit` is expected to fail.
+**Tests.** `locks_test.go` in `test/calls`, and `calling_fetches.sql` in `test/sql`. `TestTheLocksOfACursorWithAnOuterJoin` is expected to fail.
 
-**Cost and what is left.** A loop that goes through 10,000 sorted rows on four shards took 27 s in place of 12.5 s, in one run each on a crowded machine. A row that the code itself updates before fetching it comes with its new values, where PostgreSQL skips it.
+**Cost and what is left.** A loop that claims and updates 10 of 20,000 jobs takes 39 ms in place of 30, and one of 300 takes 861 in place of 422, as the best of five on a crowded machine. A loop that goes through 10,000 sorted rows on four shards took 27 s in place of 12.5 s, in one run each on a crowded machine. A row that the code itself updates before fetching it comes with its new values, where PostgreSQL skips it.

@@ -56,3 +56,30 @@ func TestACursorLocksLateByAKeyThatItDoesNotSelect(t *testing.T) {
 	other.Want("7", "SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE SKIP LOCKED) free")
 	s.Run("ROLLBACK")
 }
+
+func TestACursorWithALimitLocksOnlyTheRowsThatItFetches(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	s.RunEach("INSERT INTO accounts SELECT generate_series(8, 199), 100",
+		`CREATE FUNCTION take(skipped int, most int, fetches int) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE x int;
+			c CURSOR FOR SELECT id FROM accounts ORDER BY id OFFSET skipped LIMIT most FOR UPDATE SKIP LOCKED;
+			BEGIN OPEN c; FOR i IN 1..fetches LOOP FETCH c INTO x; EXIT WHEN NOT FOUND; RETURN NEXT x; END LOOP; CLOSE c; END $$`)
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		for _, c := range []struct {
+			held            int
+			arguments, rows string
+			locked          int
+		}{
+			{0, "0, 8, 1", "0", 1}, {0, "2, NULL, 1", "2", 3}, {0, "1, 2, 9", "1; 2", 3}, {0, "0, 0, 1", "", 0},
+			{50, "0, 3, 9", "50; 51; 52", 3}, {66, "0, 3, 1", "66", 1}, {150, "0, 3, 9", "150; 151; 152", 3}, {198, "0, 3, 9", "198; 199", 2},
+		} {
+			other.Run("BEGIN; SELECT FROM accounts WHERE id < %d FOR UPDATE", c.held)
+			s.Run("BEGIN ISOLATION LEVEL " + level)
+			s.Want(c.rows, "SELECT take(%s)", c.arguments)
+			if free := other.Int("SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE SKIP LOCKED) free"); free != 200-c.locked {
+				t.Errorf("at %s, %+v left %d rows free", level, c, free)
+			}
+			other.Run("ROLLBACK")
+			s.RunEach("ROLLBACK", "UPDATE accounts SET balance = 100") // which waits until every shard has freed the rows
+		}
+	}
+}

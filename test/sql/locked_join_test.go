@@ -135,10 +135,30 @@ func TestAnOrderedSearchTakesOneAdvisoryLock(t *testing.T) {
 func TestAClaimThatIsNeverReached(t *testing.T) {
 	dial := clusterShop(t, "unreached_claims")
 	c, other := dial(), dial()
-	c.Run("BEGIN; SELECT (SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) LIMIT 0")
-	_, err := other.Try("SELECT FROM tasks WHERE id = 1 FOR UPDATE NOWAIT")
-	testcluster.KnownBug(t, "unreached-claim-locks-its-row", testcluster.SQLState(err) == "55P03")
-	c.Run("ROLLBACK")
+	const claim = "(SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)"
+	for query, want := range map[string]string{
+		"SELECT % LIMIT 0":                                    "",
+		"SELECT % LIMIT 1 - 1":                                "",
+		"SELECT % LIMIT 2 - 1":                                "55P03",
+		"SELECT % LIMIT NULLIF(1, 1)":                         "55P03",
+		"SELECT count(*) + % FROM buyers LIMIT 0":             "",
+		"WITH next AS % SELECT * FROM next LIMIT 0":           "",
+		"SELECT 1 > 2 AND % = 1":                              "",
+		"SELECT % = 1 AND false":                              "",
+		"SELECT % = 1 OR true":                                "",
+		"SELECT NULL AND % = 1":                               "55P03",
+		"SELECT (SELECT count(*) FROM buyers) < 0 AND % = 1":  "",
+		"SELECT (SELECT count(*) FROM buyers) >= 0 AND % = 1": "55P03",
+		"WITH next AS (UPDATE tasks SET state = state WHERE id = % RETURNING id) SELECT count(*) + 1 FROM next LIMIT 0": "55P03",
+	} {
+		c.Run("BEGIN; %s", strings.Replace(query, "%", claim, 1))
+		if _, err := other.Try("SELECT FROM tasks WHERE id = 1 FOR UPDATE NOWAIT"); testcluster.SQLState(err) != want {
+			t.Errorf("after %s, locking its row gave %v", query, err)
+		}
+		c.RunEach("ROLLBACK", "SELECT FROM tasks FOR UPDATE") // which waits until every shard has freed its rows
+	}
+	c.Fails("0A000", "INSERT INTO buyers (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET credits = "+claim,
+		"MERGE INTO buyers b USING (VALUES (1), (2)) v (id) ON b.id = v.id WHEN MATCHED THEN UPDATE SET credits = "+claim)
 }
 
 func TestJoinsLockTheRowsThatPostgreSQLDoes(t *testing.T) {

@@ -87,6 +87,30 @@ func TestOrderedLocksOfAQueryThatGathers(t *testing.T) {
 	}
 }
 
+// A lock leaves its xid in the row, even if it is rolled back.
+func TestOrderedLocksTouchNoRowBehindAHeldOne(t *testing.T) {
+	c, holder := connect(t), connect(t)
+	c.Run("CREATE TABLE queued (k int PRIMARY KEY); SELECT create_distributed_table('queued', 'k'); INSERT INTO queued SELECT generate_series(1, 40)")
+	defer c.Run("DROP TABLE queued")
+	touchesLater := func(held int) bool {
+		holder.Run("BEGIN; SELECT FROM queued WHERE k = %d FOR UPDATE", held)
+		c.Run(readCommitted)
+		id := c.ID()
+		locked := c.Start("SELECT k FROM queued ORDER BY k FOR UPDATE")
+		connect(t).AwaitBlocked(id)
+		touched := connect(t).Int("SELECT count(*) FROM queued WHERE k > %d AND xmax::text <> '0'", held)
+		holder.Run("ROLLBACK")
+		_, err := locked()
+		testcluster.Check(t, err)
+		c.Run("TRUNCATE queued; INSERT INTO queued SELECT generate_series(1, 40); COMMIT")
+		return touched > 0
+	}
+	if touchesLater(1) {
+		t.Error("it has locked rows behind its first")
+	}
+	testcluster.KnownBug(t, "ordered-lock-makes-others-skip", touchesLater(20))
+}
+
 func TestOrderedLocksOfAQueryWithAVolatileCondition(t *testing.T) {
 	c, holder, watcher := connect(t), connect(t), connect(t)
 	c.Run("CREATE TABLE drawn_lots (k int PRIMARY KEY); SELECT create_distributed_table('drawn_lots', 'k'); INSERT INTO drawn_lots SELECT generate_series(1, 20)")

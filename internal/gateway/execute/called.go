@@ -168,76 +168,6 @@ func (c *calling) check(call *shardwire.Call, q *plan.Query) error {
 	return nil
 }
 
-// postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
-func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {
-	forEachRow := q.Fetching == plan.RunsForEachRow
-	switch {
-	case want == routine.WantUnfetched && forEachRow:
-	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), (want == routine.WantCursor || want == routine.WantHandedOn) && q.Fetching > plan.RunsAtOnce,
-		(want == routine.WantLoop || want == routine.WantEach) && forEachRow:
-		p = q.Postpone()
-	default:
-		return nil, nil
-	}
-	if p == nil {
-		err = sqlerr.Unsupported("Call the function in the loop's body, or after FETCH. If it only reads, declare it STABLE.",
-			"across shards, this query in stored code would run its volatile function too early")
-	}
-	return p, err
-}
-
-// maxLateParams is how many bytes of parameters may go with a call for each row. An array of the rows' own keys would take quadratic time.
-const maxLateParams = 8 << 10
-
-// lateLocks takes a query apart if it would lock rows that the code may never fetch. It returns nil for any other, or if that cannot be done.
-func (c *calling) lateLocks(env *Env, answer *calls.Answer, s Statement, q *plan.Query) (*plan.LateLocks, error) {
-	if !slices.Contains([]routine.Want{routine.WantLoop, routine.WantCursor, routine.WantLocks}, answer.Want) || len(answer.Columns) == 0 || len(s.Bind) > maxLateParams {
-		return nil, nil
-	}
-	outer, written := c.run.query(), shardwire.AllTables
-	if outer != nil {
-		written = outer.CodeWrites
-	}
-	locks, watched := q.LockLate(len(s.ParamTypes), written, false), written
-	if locks != nil && locks.Singly && locks.Joins {
-		if refused, err := c.refusesPlaces(env, locks.Rows, s.ParamTypes); err != nil {
-			return nil, err
-		} else if refused {
-			watched = ""
-			locks = q.LockLate(len(s.ParamTypes), watched, false)
-		}
-	}
-	if locks != nil && locks.Rights != nil {
-		if granted, err := (&Run{x: c.run.x, session: env, env: *env}).askRights(locks.Rights); err != nil {
-			return nil, err
-		} else if !granted {
-			locks = q.LockLate(len(s.ParamTypes), watched, true)
-		}
-	}
-	if locks != nil && locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {
-		return nil, nil
-	}
-	return locks, nil
-}
-
-// refusesPlaces reports whether a query that asks for its rows' places cannot run, as if it joins across shards.
-func (c *calling) refusesPlaces(env *Env, sql string, paramTypes []uint32) (bool, error) {
-	x := c.run.x
-	p, err := x.called.Plan(env.Context, env.Catalog, env.callersPath(), sql)
-	if err != nil {
-		return false, err
-	}
-	shape, err := x.shape(env, p, paramTypes)
-	if err != nil {
-		return false, err
-	}
-	_, err = p.Statement.(*plan.Query).Spread(env.Context, prober{describer{x, env, p, shape}}, plan.Caller{ParamTypes: shape.ParamTypes})
-	if err != nil && sqlerr.From(err).Code == sqlerr.CodeUnsupported {
-		return true, nil
-	}
-	return false, err
-}
-
 // checkSight does for the writes of calls what the planner does for others. Which tables they reach is known only now.
 func (e *execution) checkSight(step *physical.Step) error {
 	if w := e.run.keyWrites; w != nil && e.exchanges == nil && step.Sees != "" && w.byCode.Meets(step.Sees) {
@@ -274,21 +204,14 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 	if err != nil {
 		return "", err
 	}
-	late, err := postponed(answer.Want, q)
+	p, err := c.pace(env, call, answer, s, q)
 	if err != nil {
 		return "", err
 	}
-	locks, err := c.lateLocks(env, answer, s, q)
-	if err != nil {
-		return "", err
-	}
-	rows, early := answer, *call
-	if late != nil {
-		early.SQL = late.Rows
-	} else if locks != nil {
-		early.SQL = locks.Rows
-	}
-	if late != nil || locks != nil {
+	rows := answer
+	if p != nil {
+		early := *call
+		early.SQL = p.rows
 		if s.Plan, err = r.x.called.Plan(env.Context, env.Catalog, env.callersPath(), early.SQL); err != nil {
 			return "", err
 		}
@@ -297,11 +220,8 @@ func (c *calling) runCalled(env *Env, call *shardwire.Call, s Statement, q *plan
 			return "", err
 		}
 	}
-	if sql, err = c.fill(env, s, q, rows); err == nil && late != nil {
-		sql, err = answer.PostponedSQL(env.Catalog, late, sql, rows.IsInexact(env.Catalog))
-	} else if err == nil && locks != nil {
-		values, _, _ := pgwire.CutValues(nil, s.Bind[len(pgwire.AppendFormats(nil, nil)):])
-		sql, err = answer.LockingSQL(env.Catalog, locks, sql, s.ParamTypes, values, call.Settings)
+	if sql, err = c.fill(env, s, q, rows); err == nil && p != nil {
+		sql, err = p.answer(rows, sql)
 	}
 	if answer.Want == routine.WantEach {
 		sql = calls.Counted(sql, rows.Kept())

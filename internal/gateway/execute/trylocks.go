@@ -18,7 +18,9 @@ func (k *claimer) lockInOrder(rows []candidate) (int, error) {
 	undoable := k.query.Access.NoCode() && !k.query.Access.Draws() && k.run.env.caller == nil
 	for {
 		many := rows[:min(len(rows), cmp.Or(k.stride, len(rows)))]
-		if !undoable || !k.takeTrips(many, minTrips) {
+		// A rival for the same rows has the first, so a try would fail, and have others skip the rest for nothing.
+		if !undoable || !k.begun || !k.takeTrips(many, minTrips) {
+			k.begun = true
 			n := k.sameShard(rows, k.Deal)
 			if k.stride > 0 {
 				k.stride += n

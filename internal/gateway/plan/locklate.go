@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -30,25 +31,68 @@ type LateLocks struct {
 	Joins bool
 	// Rights are those that the two take beyond the query's own.
 	Rights []physical.Right
+	// Window has the query's OFFSET and LIMIT. They count only the rows that Lock finds, so Rows lists some more.
+	Window
+	// More serves whenever a list is full, and runs out. It lists further rows and locks them, so that none is wasted on another's lock.
+	// Its last parameter is an array of the column Identity among the Keys, with the rows that it is to leave out.
+	More     string
+	Identity int
 }
 
-// LockLate returns nil unless a query with so many parameters locks all the rows that it finds, and can look at them twice.
+// Window is an OFFSET and a LIMIT, which may be Unlimited.
+type Window struct{ Offset, Limit int64 }
+
+// spareRows is how many rows may drop out of a list before More is needed.
+const spareRows = 64
+
+// Wanted returns how many rows a query with a limit locks at most.
+func (w Window) Wanted() int64 { return w.Offset + w.Limit }
+
+// IsFull reports whether a list of so many rows may have left some out.
+func (w Window) IsFull(rows int) bool {
+	return w.Limit != Unlimited && int64(rows) == w.Wanted()+spareRows
+}
+
+// windowOf reports false unless both are constants or parameters, which have these values.
+func windowOf(s *pg.SelectStmt, values [][]byte) (w Window, known bool) {
+	known = s.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES
+	read := func(n *pg.Node, absent int64) int64 {
+		v, plain := valueOf(n)
+		if v.Param > 0 && v.Param <= len(values) {
+			v.Text, v.Null = string(values[v.Param-1]), values[v.Param-1] == nil
+		}
+		if n == nil || plain && v.Null {
+			return absent
+		}
+		count, err := strconv.ParseUint(v.Text, 10, 29) // their sum is a constant of 32 bits
+		known = known && plain && err == nil
+		return int64(count)
+	}
+	w = Window{read(s.LimitOffset, 0), read(s.LimitCount, Unlimited)}
+	return w, known
+}
+
+// LockLate returns nil unless a query whose parameters have these values may lock several rows, and can look at them twice.
 // Written has the tables that the code may write meanwhile. Restricted says that the role lacks the Rights that it would ask for otherwise.
-func (q *Query) LockLate(parameters int, written shardwire.Tables, restricted bool) *LateLocks {
-	if q.Locking != Unlimited {
+func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted bool) *LateLocks {
+	if q.Locking <= 1 {
 		return nil
 	}
 	s := q.spread.source
 	node := routine.Statement(s.sql)
 	rows := node.GetSelectStmt()
-	if rows.GetLockingClause() == nil || rows.LimitCount != nil || rows.LimitOffset != nil || rows.WithClause != nil || s.returnsSets(rows.TargetList) {
+	if rows.GetLockingClause() == nil || rows.WithClause != nil || s.returnsSets(rows.TargetList) {
+		return nil
+	}
+	window, known := windowOf(rows, values)
+	if !known || window.Limit == 0 || window == (Window{Limit: 1}) {
 		return nil
 	}
 	a, err := s.analyze(tree.Clone(node))
 	if err != nil || !joinsOnlyTables(rows.FromClause) || a.views != nil || a.reach.AnyTable || a.reach.Calls || a.traits(node).acts() {
 		return nil
 	}
-	l := &LateLocks{Reads: s.catalog.Tables(a.reach.setOff, catalog.Reads).With(s.catalog.Tables(a.traits(node).footprint, catalog.Reads))}
+	l := &LateLocks{Window: window, Reads: s.catalog.Tables(a.reach.setOff, catalog.Reads).With(s.catalog.Tables(a.traits(node).footprint, catalog.Reads))}
 	var keys rowKeys
 	var watched []*scope.Source
 	for _, table := range a.bound.Tables {
@@ -56,45 +100,81 @@ func (q *Query) LockLate(parameters int, written shardwire.Tables, restricted bo
 		if table.Relation == nil || !own && table.Locked {
 			return nil
 		}
-		// Each copy of a reference table has its own places.
-		watch := !restricted && table.Locked && table.Relation.Kind != catalog.Reference && written.Meets(s.catalog.Roots(table.Relation.OID))
+		watch := !restricted && s.mayRewrite(table, written)
 		if watch {
 			watched, l.Singly = append(watched, table), true
 		}
-		needsRight := watch || own && hidesRowName(table)
+		claimed := table.Locked && l.Limit != Unlimited
+		needsRight := watch || claimed || own && hidesRowName(table)
 		if needsRight && restricted || own && (s.hasHeirs(table.Relation) || !keys.add(table)) {
 			return nil
 		}
 		if needsRight {
 			l.Rights = append(l.Rights, physical.Right{Schema: table.Relation.Schema, Relation: table.Relation.Name, Privilege: "SELECT"})
 		}
+		if claimed { // or More would be refused, and only with a backlog
+			l.Rights = append(l.Rights, physical.Right{Schema: table.Relation.Schema, Relation: table.Relation.Name, Privilege: "UPDATE"})
+		}
 		if !table.Locked {
 			l.Reads.Add(s.catalog.Roots(table.Relation.OID))
 		}
 	}
 	l.Joins = len(a.bound.Tables) > 1
-	lock := tree.Clone(rows)
-	listed := func(value *pg.Node) *pg.Node {
-		l.Keys++
-		rows.TargetList = append(rows.TargetList, tree.Target(fmt.Sprint("sluice_key", l.Keys), value))
-		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(parameters+l.Keys), 0))
-	}
-	for _, key := range keys.values() {
-		lock.WhereClause = tree.And(lock.WhereClause, listed(key))
-	}
-	for _, table := range watched {
-		place := tree.Ref(table.Name, "ctid")
-		lock.WhereClause = tree.And(lock.WhereClause, tree.Expr("$1 OR NOT sluice.is_own($2, $3, $4)",
-			listed(tree.Expr("sluice.spell($1)", place)), tree.Ref(table.Name, "tableoid"), place, tree.Ref(table.Name, "xmin")))
-	}
-	rows.LockingClause = nil
-	if l.Rows, err = tree.Print(node); err == nil {
-		l.Lock, err = tree.Print(tree.Node(lock))
-	}
-	if err != nil || l.Keys == 0 {
+	if len(keys.searched) == 0 || l.spell(rows, len(values), keys.values(), watched) != nil {
 		return nil
 	}
 	return l
+}
+
+// spell makes the statements from a query with so many parameters, which it changes.
+func (l *LateLocks) spell(rows *pg.SelectStmt, parameters int, keys []*pg.Node, watched []*scope.Source) (err error) {
+	rows.LimitCount, rows.LimitOffset, rows.LimitOption = nil, nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
+	lock := tree.Clone(rows)
+	among := func(value *pg.Node, array int) *pg.Node {
+		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(parameters+array), 0))
+	}
+	listed := func(value *pg.Node) *pg.Node {
+		l.Keys++
+		rows.TargetList = append(rows.TargetList, tree.Target(fmt.Sprint("sluice_key", l.Keys), value))
+		return among(value, l.Keys)
+	}
+	for _, key := range keys {
+		lock.WhereClause = tree.And(lock.WhereClause, listed(key))
+	}
+	l.Identity = len(keys) - 1
+	unlisted := tree.Expr("NOT $1", among(keys[l.Identity], 1))
+	for _, table := range watched {
+		lock.WhereClause = tree.And(lock.WhereClause, tree.Expr("$1 OR $2", listed(placeOfVersion(table)), isOthersVersion(table)))
+		unlisted = tree.And(unlisted, isOthersVersion(table))
+	}
+	if l.Limit != Unlimited {
+		more := tree.Clone(rows)
+		more.WhereClause = tree.And(more.WhereClause, unlisted)
+		more.LimitCount, more.LimitOption = tree.Int(int(l.Wanted())), pg.LimitOption_LIMIT_OPTION_COUNT
+		rows.LimitCount, rows.LimitOption = tree.Int(int(l.Wanted())+spareRows), more.LimitOption
+		if l.More, err = tree.Print(tree.Node(more)); err != nil {
+			return err
+		}
+	}
+	rows.LockingClause = nil
+	if l.Rows, err = tree.Print(tree.Node(rows)); err == nil {
+		l.Lock, err = tree.Print(tree.Node(lock))
+	}
+	return err
+}
+
+// mayRewrite reports whether a table is locked, is among those that are written, and can show that. Each copy of a reference table has its own places.
+func (s source) mayRewrite(table *scope.Source, written shardwire.Tables) bool {
+	r := table.Relation
+	return table.Locked && r != nil && r.Kind != catalog.Reference && written.Meets(s.catalog.Roots(r.OID))
+}
+
+func placeOfVersion(table *scope.Source) *pg.Node {
+	return tree.Expr("sluice.spell($1)", tree.Ref(table.Name, "ctid"))
+}
+
+func isOthersVersion(table *scope.Source) *pg.Node {
+	return tree.Expr("NOT sluice.is_own($1, $2, $3)", tree.Ref(table.Name, "tableoid"), tree.Ref(table.Name, "ctid"), tree.Ref(table.Name, "xmin"))
 }
 
 // joinsOnlyTables reports whether each row of a FROM list has a row of each of its tables, under that table's name.

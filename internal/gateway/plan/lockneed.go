@@ -103,15 +103,23 @@ func (b *builder) needOf(bound *scope.Statement, within *scope.Query, is func(*p
 		return known
 	}
 	choose := func(test string, parts ...*pg.Node) { n.chosen, n.unsure = true, n.unsure || !add(test, parts...) }
-	// PostgreSQL tests the conditions that name no column before it reads any row.
+	// PostgreSQL tests the limit, and the conditions that name no column, before it reads any row.
+	var tested []*pg.Node
 	for q := within; q != nil; q = q.Parent {
 		where := whereOf(q)
-		if holds(q.Select.GetLimitCount()) || holds(q.Select.GetLimitOffset()) || q.Aggregated() && !holds(where) && !slices.ContainsFunc(q.Select.FromClause, holds) {
+		limit := q.Select.GetLimitCount()
+		if holds(limit) || holds(q.Select.GetLimitOffset()) {
 			continue
 		}
-		for _, condition := range tree.Conjuncts(where) {
-			if !holds(condition) {
-				add("$1 IS TRUE", condition)
+		if limit != nil && (limit.GetAConst() == nil || rowLimit(q) == 0) {
+			add("pg_catalog.int8ne($1::pg_catalog.int8, 0) IS NOT FALSE", limit)
+		}
+		if !q.Aggregated() || holds(where) || slices.ContainsFunc(q.Select.FromClause, holds) {
+			for _, condition := range tree.Conjuncts(where) {
+				if !holds(condition) {
+					add("$1 IS TRUE", condition)
+					tested = append(tested, condition)
+				}
 			}
 		}
 		if slices.ContainsFunc(bound.CTEs, func(c *scope.CTE) bool { return c.Query == q }) { // others may read it too
@@ -119,10 +127,19 @@ func (b *builder) needOf(bound *scope.Statement, within *scope.Query, is func(*p
 		}
 	}
 	tree.Walk(bound.Root.Node(), func(node *pg.Node) bool {
-		if either := node.GetBoolExpr(); either.GetBoolop() == pg.BoolExprType_OR_EXPR {
-			for _, arg := range either.Args[:max(0, slices.IndexFunc(either.Args, holds))] {
-				add("$1 IS NOT TRUE", arg)
+		if list := node.GetBoolExpr(); list != nil && holds(node) {
+			test := "$1 IS NOT TRUE"
+			if list.Boolop == pg.BoolExprType_AND_EXPR {
+				test = "$1 IS NOT FALSE"
 			}
+			at := slices.IndexFunc(list.Args, holds)
+			for i, arg := range list.Args {
+				if (i < at || arg.GetAConst() != nil) && !slices.Contains(tested, arg) { // a constant decides wherever it stands
+					add(test, arg)
+				}
+			}
+		} else if holds(clauseOfRow(node)) {
+			n.chosen, n.unsure = true, true
 		} else if first := node.GetCoalesceExpr(); first != nil {
 			for _, arg := range first.Args[:max(0, slices.IndexFunc(first.Args, holds))] {
 				choose("pg_catalog.num_nulls($1) OPERATOR(pg_catalog.=) 1", arg)
@@ -147,6 +164,17 @@ func (b *builder) needOf(bound *scope.Statement, within *scope.Query, is func(*p
 		return !is(node)
 	})
 	return n
+}
+
+// clauseOfRow returns the part of a node that is taken only for some rows, if it is an upsert or a clause of MERGE.
+func clauseOfRow(n *pg.Node) *pg.Node {
+	if conflict := n.GetInsertStmt().GetOnConflictClause(); conflict != nil {
+		return &pg.Node{Node: &pg.Node_OnConflictClause{OnConflictClause: conflict}}
+	}
+	if n.GetMergeWhenClause() != nil {
+		return n
+	}
+	return nil
 }
 
 func whereOf(q *scope.Query) *pg.Node {

@@ -16,3 +16,52 @@ BEGIN ISOLATION LEVEL READ COMMITTED
 CALL by_loop(0)
 SELECT by_fetch()
 COMMIT
+
+-- Those rows do not count toward a LIMIT, however many they are.
+INSERT INTO bills SELECT g, g / 2, false FROM generate_series(91, 400) g
+CREATE FUNCTION limited(skipped int, most int, together int) RETURNS SETOF int LANGUAGE plpgsql AS $$
+ DECLARE c CURSOR FOR SELECT id, account FROM bills ORDER BY id OFFSET skipped LIMIT most FOR UPDATE; BEGIN
+ FOR r IN c LOOP RETURN NEXT r.id; UPDATE bills SET paid = true WHERE account / together = r.account / together; END LOOP; END $$
+ordered: SELECT * FROM limited(0, 8, 1)
+ordered: SELECT * FROM limited(3, 4, 2)
+ordered: SELECT * FROM limited(390, NULL, 1)
+ordered: SELECT * FROM limited(0, 8, 1000)
+ordered: SELECT * FROM limited(0, 3, 20)
+ordered: SELECT * FROM limited(0, 4, 30)
+ordered: SELECT * FROM limited(0, 9, 50)
+BEGIN ISOLATION LEVEL READ COMMITTED
+ordered: SELECT * FROM limited(0, 5, 30)
+ordered: SELECT * FROM limited(0, 5, 1)
+COMMIT
+
+-- So does a query that has to lock all its rows at once.
+CREATE TABLE remarks (bill int PRIMARY KEY, remark text)
+sluice: SELECT create_distributed_table('remarks', 'bill')
+INSERT INTO remarks SELECT g, g FROM generate_series(1, 12, 2) g
+CREATE FUNCTION settle(query text) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE c refcursor; r record; BEGIN OPEN c FOR EXECUTE query;
+ LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; RETURN NEXT r.id; UPDATE bills SET paid = true WHERE account = r.account; END LOOP; END $$
+ordered: SELECT * FROM settle('SELECT * FROM bills b LEFT JOIN remarks ON bill = id WHERE id < 12 ORDER BY id FOR UPDATE OF b')
+ordered: SELECT * FROM settle('WITH few AS (SELECT 12 AS n) SELECT * FROM bills WHERE id < (TABLE few) ORDER BY id FOR UPDATE')
+ordered: SELECT * FROM settle('SELECT * FROM bills WHERE id < 12 ORDER BY id LIMIT 2 * 10 FOR NO KEY UPDATE')
+ordered: SELECT * FROM settle('SELECT id, account, random() FROM bills WHERE id < 12 ORDER BY id FOR SHARE')
+BEGIN ISOLATION LEVEL READ COMMITTED
+ordered: SELECT * FROM settle('SELECT * FROM bills b WHERE id < 12 AND NOT EXISTS (SELECT FROM remarks WHERE bill = id + 100) ORDER BY id FOR UPDATE')
+ordered: SELECT * FROM settle('SELECT * FROM bills b LEFT JOIN remarks ON bill = id WHERE id < 12 ORDER BY id FOR UPDATE OF b')
+COMMIT
+
+-- Further lists serve any key, table and join.
+CREATE TABLE fees (account int, code varchar(8), id int, paid boolean, PRIMARY KEY (account, code))
+CREATE TABLE dues (token uuid PRIMARY KEY, account int, id int, paid boolean)
+sluice: SELECT create_distributed_table('fees', 'account')
+INSERT INTO fees SELECT g / 90, 'a,"' || g, g FROM generate_series(1, 400) g
+INSERT INTO dues SELECT md5(g::text)::uuid, g / 90, g FROM generate_series(1, 400) g
+INSERT INTO remarks SELECT g, g FROM generate_series(13, 400) g
+CREATE FUNCTION sweep(query text, change text) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE c refcursor; r record; BEGIN OPEN c FOR EXECUTE query USING 4::int2;
+ LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; RETURN NEXT r.id; EXECUTE change USING r.id; END LOOP; END $$
+ordered: SELECT * FROM sweep('SELECT * FROM fees ORDER BY 3 LIMIT $1 FOR UPDATE SKIP LOCKED', 'UPDATE fees SET paid = true WHERE account = $1 / 90')
+ordered: SELECT * FROM sweep('SELECT id, paid AS listed FROM dues d ORDER BY id DESC FETCH FIRST 3 ROWS ONLY FOR UPDATE', 'DELETE FROM dues WHERE account = $1 / 90')
+ordered: SELECT * FROM sweep('SELECT * FROM bills JOIN remarks ON bill = id ORDER BY id LIMIT 3 FOR UPDATE', 'UPDATE bills SET paid = true WHERE id / 90 = $1 / 90')
+ordered: SELECT * FROM sweep('SELECT id FROM fees WHERE account = 1 ORDER BY id LIMIT 2 FOR UPDATE', 'UPDATE fees SET paid = true WHERE id < $1 + 80')
+ordered: SELECT * FROM sweep('SELECT b.id FROM bills b JOIN fees f ON f.id = b.id ORDER BY 1 LIMIT 3 FOR UPDATE', 'SELECT $1')
+ordered: SELECT * FROM sweep('SELECT id FROM bills ORDER BY id LIMIT ALL OFFSET 398 FOR UPDATE', 'SELECT $1')
+error: SELECT * FROM sweep('SELECT id FROM bills LIMIT -1 FOR UPDATE', 'SELECT $1')
