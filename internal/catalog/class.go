@@ -35,7 +35,7 @@ type class struct {
 var (
 	changesShardZero = Effects{Writes: true, Varies: true, Unbounded: true}
 	asksSession      = Effects{Clock: true, Session: true}
-	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Resets: true, Recalls: true, Traces: true, Unbounded: true, AnyTable: true, Code: true, Asks: routine.AllSettings}
+	anything         = Effects{Writes: true, Varies: true, Clock: true, Session: true, Draws: true, Resets: true, Recalls: true, Traces: true, Unread: true, Unbounded: true, AnyTable: true, Code: true, Asks: routine.AllSettings}
 )
 
 var classes = map[string]class{

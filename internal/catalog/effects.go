@@ -54,6 +54,8 @@ type Effects struct {
 	Catches, BuildsLock bool
 	// Traces says that it may leave something on its backend that outlasts the transaction.
 	Traces bool
+	// Unread says that its backend may run SQL which the gateway has never read, such as DEALLOCATE.
+	Unread bool
 	// Unbounded says that it may use or lock something that no Footprint can list, and AnyTable that this may be any table.
 	Unbounded, AnyTable bool
 	// Notices says that it may send the client messages.
@@ -110,6 +112,7 @@ func (e *Effects) Add(other Effects) {
 	e.Catches = e.Catches || other.Catches
 	e.BuildsLock = e.BuildsLock || other.BuildsLock
 	e.Traces = e.Traces || other.Traces
+	e.Unread = e.Unread || other.Unread
 	e.Unbounded = e.Unbounded || other.Unbounded
 	e.AnyTable = e.AnyTable || other.AnyTable
 	e.Notices = e.Notices || other.Notices

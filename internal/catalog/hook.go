@@ -10,6 +10,8 @@ import (
 type Hooks struct {
 	Operators []Operator
 	Casts     []Cast
+	// Attached are the functions of statistics and range types, and those of indexes and partition keys that are no longer immutable.
+	Attached []uint32
 }
 
 // Operator is a user's operator.
@@ -140,10 +142,7 @@ func (c *Catalog) deriveHidden() {
 			c.UnfitDomain = t
 		}
 	}
-	// PostgreSQL calls an immutable function for a range type, an index or statistics, also where no plan could tell.
-	if slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Volatility == Immutable && f.Sets != nil }) {
-		c.Hidden.Add(Effects{Traces: true, Code: true})
-	}
+	c.Hidden.Add(c.unseenEffects())
 	c.DomainsStore = c.Hidden.Stores || c.Hidden.WritesRows(c.HiddenFootprint)
 	// A check changes no value.
 	c.Hidden.Varies, c.Hidden.Asks = false, ""

@@ -124,7 +124,7 @@ func (c *Catalog) usage(code *routine.Code, f *Function, types []uint32) Usage {
 		Varies: code.SystemColumns || code.Samples != nil || slices.ContainsFunc(code.ClockTexts, func(t routine.ClockText) bool { return t.Type != "text" }),
 		// A write may use any default.
 		Clock:  code.Writes || code.ClockKeywords || c.mayCastToTime(code, f),
-		Traces: code.Sets != nil || code.DDL, RecallsShared: c.recallsShared(code), Asks: code.Asks,
+		Traces: code.Sets != nil || code.DDL, Unread: code.DDL, RecallsShared: c.recallsShared(code), Asks: code.Asks,
 		Catches: code.Catches, BuildsLock: code.Dynamic != "" && lockCommand.MatchString(code.Text()),
 	}
 	if code.AsksSession {

@@ -75,10 +75,51 @@ func TestNoNoticeNamesAPreparedStatement(t *testing.T) {
 	}
 }
 
-// The join folds the function twice, so its second PREPARE meets the first on any backend. A call of it gets 0A000.
-func TestWhatFoldedCodeLeavesOnABackend(t *testing.T) {
-	clerk := openFolded(t, "PREPARE mine AS SELECT")
-	clerk.RunEach("CREATE TABLE lure (v int)", "CREATE STATISTICS again ON (v + zero()) FROM lure")
-	_, err := clerk.Try("SELECT count(*) FROM lure a, lure b")
-	testcluster.KnownBug(t, "folded-code-leaves-traces", testcluster.SQLState(err) == "42P05")
+func TestFoldedCodeCannotChangePreparedStatements(t *testing.T) {
+	clerk := openFolded(t, "NULL")
+	defer clerk.Run("DROP TABLE bait")
+	for _, body := range []string{"plpgsql AS 'BEGIN PREPARE mine AS SELECT; END'", "plpgsql AS 'BEGIN DEALLOCATE ALL; END'", "sql AS 'DEALLOCATE ALL'", "sql AS 'LISTEN news'"} {
+		clerk.Run("CREATE OR REPLACE FUNCTION turn() RETURNS void LANGUAGE " + body)
+		clerk.Fails("0A000", "SELECT count(*) FROM bait")
+		_, written, _ := strings.Cut(body, "'")
+		clerk.Want(strings.TrimSuffix(written, "'"), "SELECT prosrc FROM pg_proc WHERE oid = 'turn'::regproc")
+	}
+	clerk.Run("CREATE OR REPLACE FUNCTION turn() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(74)'")
+	clerk.Fails("0A000", "SELECT count(*) FROM bait")
+	clerk.Run("CREATE OR REPLACE FUNCTION turn() RETURNS void LANGUAGE sql AS ''")
+	clerk.Want("0|t", "SELECT count(*), pg_try_advisory_xact_lock(74) FROM bait")
+}
+
+// Until a table is placed, a backend runs dynamic SQL that nobody has read.
+func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	s := c.Session(t, 0)
+	s.Run(`CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
+		CREATE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM public.run('SET app.left = behind'); RETURN 0; END $$;
+		CREATE FUNCTION gap(a int, b int) RETURNS float8 LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN a - b + public.leave(); END $$;
+		CREATE FUNCTION differs(int, int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN public.leave() = 0; END'; CREATE TABLE other AS SELECT 1`)
+	const read = "SELECT count(*) FROM t WHERE v = 1"
+	for _, place := range [][2]string{
+		{"CREATE STATISTICS folds ON (v + leave()) FROM t", read},
+		{"CREATE INDEX ON t ((v + leave()))", read},
+		{"CREATE INDEX ON t (v) WHERE v > leave(); ALTER FUNCTION leave STABLE", read},
+		{"CREATE TYPE span AS RANGE (subtype = int, subtype_diff = gap); ALTER TABLE t ADD s span; CREATE INDEX ON t USING gist (s); ALTER FUNCTION gap VOLATILE",
+			"INSERT INTO t SELECT i, span(i, i + 5) FROM generate_series(1, 1000) i"},
+		{"CREATE OPERATOR === (LEFTARG = int, RIGHTARG = int, FUNCTION = int4eq, NEGATOR = !==); CREATE OPERATOR !== (LEFTARG = int, RIGHTARG = int, FUNCTION = differs)",
+			"SELECT count(*) FROM t WHERE NOT v === 1"},
+	} {
+		s.RunEach("CREATE TABLE t AS SELECT 1 AS v", place[0])
+		c.Session(t, 0).Run(place[1])
+		if left := c.Session(t, 0).Run("SELECT current_setting('app.left', true) FROM other"); left != "" {
+			t.Errorf("after %s, another session finds %q", place[0], left)
+		}
+		s.Run("DROP TABLE t; DROP TYPE IF EXISTS span; ALTER FUNCTION leave IMMUTABLE")
+	}
+
+	// This gets past the guard of EXECUTE, while the statement is being planned.
+	s.Run(`CREATE TABLE t AS SELECT 1 AS v; CREATE STATISTICS folds ON (v + leave()) FROM t; CREATE OR REPLACE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+		$$ BEGIN PERFORM public.run('DO $do$ BEGIN EXECUTE ''DEALLO'' || ''CATE ALL''; END $do$'); RETURN 0; END $$`)
+	for range 3 {
+		s.Want("1", read)
+	}
 }

@@ -16,6 +16,7 @@ func TestDynamicSQLKeepsNothingForItsSession(t *testing.T) {
 	s.Fails("0A000", "SELECT run('NOTIFY news')", "SELECT run('/* now */ listen \"News\"')", "SELECT add('; NOTIFY news')", "SELECT run('DO $$ BEGIN NOTIFY news; END $$')",
 		"DO $$ DECLARE command text := 'NOTIFY news'; BEGIN EXECUTE command; END $$", "DO $$ BEGIN CREATE TABLE more (); LISTEN news; END $$",
 		"SELECT run('SELECT pg_try_advisory_lock(1)')", "SELECT add('; SELECT pg_advisory_lock(1), pg_advisory_lock(2), pg_advisory_unlock(1)')")
+	s.Fails("0A000", "SELECT run('DEALLOCATE ALL')", "SELECT add('; PREPARE mine AS SELECT')")
 	s.Want("0", "SELECT count(*) FROM notes")
 	s.RunEach("SELECT run('SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)')", "SELECT run('SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock_all()')",
 		"SELECT run('INSERT INTO notes VALUES (''; notify me''), (E''\\''; listen here'')')", "SELECT run('SELECT pg_notify(''news'', ''do listen'')')")

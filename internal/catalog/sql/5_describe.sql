@@ -359,7 +359,11 @@ BEGIN
       FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace JOIN calls ON function = oprcode
       WHERE o.oid >= 16384 AND (told OR NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_operator'::regclass, o.oid, 'e')))),
     'Casts', (SELECT jsonb_agg(jsonb_build_object('From', castsource::bigint, 'To', casttarget::bigint, 'Explicit', castcontext = 'e', 'Call', call) ORDER BY oid)
-      FROM pg_cast JOIN calls ON function = castfunc WHERE told AND greatest(castsource, casttarget) >= 16384)));
+      FROM pg_cast JOIN calls ON function = castfunc WHERE told AND greatest(castsource, casttarget) >= 16384),
+    'Attached', (SELECT array_agg(DISTINCT refobjid::bigint) FROM pg_depend
+      WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND CASE classid WHEN 'pg_statistic_ext'::regclass THEN true
+        WHEN 'pg_type'::regclass THEN EXISTS (SELECT FROM pg_range WHERE rngtypid = objid)
+        WHEN 'pg_class'::regclass THEN (SELECT provolatile <> 'i' AND pg_sluice.is_user_schema(pronamespace) FROM pg_proc WHERE oid = refobjid) END)));
 END $$;
 
 -- The schema version that first described an object, which is 0 if that was in 0.3.0 or before. OIDs wrap around, and so give no order.
@@ -437,7 +441,7 @@ BEGIN
       WHEN 'r' THEN sluice.describe_relation(o.id) || pg_sluice.birth('r' || o.id, now) ELSE sluice.describe_function(o.id) || pg_sluice.birth('f' || o.id, now) END);
   END LOOP;
 
-  IF held <> '{}' OR written && '{pg_operator, pg_cast, pg_proc, pg_namespace}' THEN
+  IF beyond OR held <> '{}' OR written && '{pg_operator, pg_cast, pg_proc, pg_namespace}' THEN
     PERFORM pg_sluice.store('h0', hashtext(hooks::text), now, hooks) FROM sluice.describe_hooks() hooks;
   END IF;
   IF written && '{pg_authid, pg_auth_members, pg_database, pg_namespace, sluice.role_settings, sluice.role_logins, sluice.role_replicators}' THEN

@@ -114,6 +114,8 @@ DECLARE
 BEGIN
   IF spelled ~* (start || '(notify|listen|unlisten)\M(?!\s*[:=.[])') THEN
     PERFORM sluice.refuse('stored code cannot run NOTIFY or LISTEN through EXECUTE', 'Call pg_notify, and send LISTEN from the client.');
+  ELSIF spelled ~* (start || '(prepare|deallocate)\M(?!\s*[:=.[])') THEN
+    PERFORM sluice.refuse('stored code cannot change the session''s prepared statements', 'Send that statement from the client.');
   ELSIF is_block AND spelled ~* '\mexception\s+when\M' THEN
     RAISE INFO 'locking' USING ERRCODE = 'SL0CK';
   END IF;

@@ -10,6 +10,8 @@ import (
 // planningOf returns the options that say whether backends may keep the plans of a statement's parts.
 func (r *Run) planningOf(s *Statement, q *plan.Query) shardwire.Options {
 	switch {
+	case q.Unread: // PostgreSQL goes on using a prepared statement that is deallocated while it is planned
+		return shardwire.Once
 	case !s.Unprepared:
 		return 0
 	case !q.Access.Blind() && slices.ContainsFunc(q.Reached, r.isPartitioned):

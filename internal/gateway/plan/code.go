@@ -46,6 +46,7 @@ func (s source) codeQuery(command, sql string, functions ...*catalog.Function) *
 		Describe: sql, Command: command, Effect: shardwire.RunsCode, Access: a.tablesAccess(), Reached: a.reached(nil), Locks: shardwire.AllTables,
 		Stores: r.Stores || r.WritesRows(r.footprint), Notifies: r.Notifies, AsksTime: true, AsksSession: true, textUse: textUse(r.Effects),
 		SetsConstraints: r.SetsConstraints, ChangesGlobalKeys: a.leavesChecks(), Calls: r.Calls, Called: a.calledTables(), CodeWrites: a.writtenWithCalls(),
+		Unread: r.Unread,
 	}
 	q.Access.Keys.All = true
 	q.Whole = &physical.Step{SQL: sql, Verbatim: true, Conduct: physical.Conduct{Effect: q.Effect}}

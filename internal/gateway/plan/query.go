@@ -158,7 +158,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q.Called, q.CodeWrites, q.posts = a.calledTables(), a.writtenWithCalls(), a.catalog.Posts(a.reach.Effects, a.reach.footprint)
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
-	q.Rereads, q.StoresEarly = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly
+	q.Rereads, q.StoresEarly, q.Unread = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly, a.reach.Unread
 	q.textUse, q.TakesCursor, q.Signals = textUse(a.reach.Effects), a.reach.TakesCursor, a.reach.Signals
 	if q.Calls {
 		q.Preludes = a.preludes()
