@@ -36,6 +36,9 @@ type Nesting struct {
 // MayCall reports whether s's code may call back.
 func (s *Statement) MayCall() bool { return s.Nesting != nil && s.Nesting.MayCall }
 
+// IsCalled reports whether stored code has called for s.
+func (s *Statement) IsCalled() bool { return s.Nesting != nil && s.Nesting.Caller != "" }
+
 // Resumes reports whether s is the rest of a statement that has called.
 func (s *Statement) Resumes() bool { return s.Nesting != nil && len(s.Nesting.Reply) > 0 }
 

@@ -43,6 +43,22 @@ func TestCodeReadsNoParametersInItsContext(t *testing.T) {
 	}
 }
 
+func TestAFunctionCannotReadItsCallersVariables(t *testing.T) {
+	clerk := openFolded(t, "PERFORM set_config('log_parameter_max_length_on_error', '-1', true)")
+	clerk.RunEach(`CREATE TYPE pair AS (word text, n int); CREATE DOMAIN code AS varchar(9) NOT NULL; CREATE TYPE mood AS ENUM ('hidden');
+		CREATE FUNCTION wrong(text) RETURNS mood LANGUAGE sql AS 'SELECT NULL::mood'; CREATE CAST (text AS mood) WITH FUNCTION wrong AS ASSIGNMENT`,
+		`CREATE FUNCTION pry(text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE context text; BEGIN
+			GET DIAGNOSTICS context = PG_CONTEXT; RETURN concat(context, (SELECT string_agg(statement, '') FROM pg_cursor())); END $$`,
+		`CREATE FUNCTION peek(text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE context text; BEGIN GET DIAGNOSTICS context = PG_CONTEXT; RETURN context; END $$`,
+		"CREATE TABLE spots (id int); SELECT create_distributed_table('spots', 'id'); INSERT INTO spots SELECT generate_series(1, 8)",
+		`CREATE FUNCTION look(OUT kept text, OUT seen text) LANGUAGE plpgsql AS $$ DECLARE
+			word text := 'hidden'; p pair := ('hidden', 1); c code := 'hidden'; m mood := 'hidden'; list name[] := '{hidden}'; bits bit(3) := '101'; BEGIN
+			SELECT concat(word, p, c, m, list, bits), pry(word) INTO kept, seen WHERE (SELECT count(DISTINCT id) FROM spots) > length(word);
+			SELECT seen || string_agg(peek(word || id), '') INTO seen FROM spots LEFT JOIN bait ON v = id; END $$`)
+	defer clerk.Run("DROP TABLE bait; DROP TYPE mood CASCADE")
+	clerk.Want("hidden(hidden,1)hiddenhidden{hidden}101|t|f", "SELECT kept, strpos(seen, 'step_as_') > 0, strpos(seen, 'hidden') > 0 FROM look()")
+}
+
 // notices returns the messages that a new session of the clerk is sent for some statements.
 func notices(t *testing.T, clerk testcluster.Session, statements ...string) (heard []string) {
 	config := clerk.Config()

@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -52,13 +51,4 @@ func TestAVariableBesideAFunctionWithUnknownColumns(t *testing.T) {
 	s.Run(`CREATE FUNCTION words(v tsvector, lexeme text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT min(lexeme) FROM accounts, unnest(v)); END'`)
 	got, _ := s.Try("SELECT words('a', 'mine')") // PostgreSQL gives 42702
 	testcluster.KnownBug(t, "variable-wins-over-unknown-column", got == "mine")
-}
-
-func TestAFunctionReadsItsCallersVariables(t *testing.T) {
-	s := openBank(t, cluster)
-	s.RunEach(`CREATE TABLE seen (what text);
-		CREATE FUNCTION pry() RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM seen; RETURN (SELECT string_agg(statement, '') FROM pg_cursor()); END $$`,
-		`DO $$ DECLARE secret text := 'hidden'; stack text := (SELECT pry() WHERE (SELECT count(DISTINCT balance) FROM accounts) < length(secret));
-			BEGIN INSERT INTO seen VALUES (stack); END $$`)
-	testcluster.KnownBug(t, "call-shows-variables-to-its-functions", strings.Contains(s.Run("TABLE seen"), "hidden"))
 }

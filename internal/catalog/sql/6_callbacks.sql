@@ -121,6 +121,12 @@ BEGIN
   RETURN pg_catalog.jsonb_array_element_text(arrays, place);
 END $$;
 
+-- The same for a value of the sample's type.
+CREATE FUNCTION sluice.step_value(hidden jsonb, place integer, sample anyelement) RETURNS anyelement LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN sluice.read_value(pg_catalog.jsonb_array_element_text(hidden, place), sample);
+END $$;
+
 -- Each role has a copy of this that runs with its rights, and that it cannot name.
 -- The statement runs under the caller's search path, so all that follows the change of path qualifies its names.
 CREATE FUNCTION pg_sluice.stepper(role name, statement text, token bytea, form text, settings text[], path text, room bigint, arrays jsonb) RETURNS json LANGUAGE plpgsql
@@ -228,7 +234,7 @@ BEGIN
     pg_sluice.count_lines(stack) + 2, pg_sluice.count_lines(statement));
   EXECUTE 'SELECT pg_sluice.step_as_' || to_regrole(quote_ident(role))::oid || '($1, $2, $3, $4, $5, $6, $7, $8)' INTO result
     USING role, statement, decode(given ->> 'Token', 'base64'), given ->> 'Form', (given ->> 'Settings')::text[], given ->> 'Path',
-      (given -> 'Room')::bigint, given -> 'Arrays';
+      (given -> 'Room')::bigint, given -> 'Hidden';
   unused := pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
   unused := set_config('backtrace_functions', told, true) || CASE WHEN relocates THEN set_config('sluice.relocating', '', true) END;
   IF given ? 'Prepares' THEN

@@ -31,7 +31,7 @@ func describing(s *shardwire.Statement, o order) ([]*step, error) {
 	}
 	prepare.appendReplies = func(b []byte, got *outcome) ([]byte, string, error) {
 		probe.order.Form, probe.order.Types = shape, typeList(got.Parameters)
-		probe.order.SQL = probe.order.withConstants(query, make([]value, len(got.Parameters)), got.Parameters)
+		probe.order.SQL = probe.order.withConstants(query, make([]value, len(got.Parameters)), got.Parameters, false)
 		b, err := (&pgproto3.ParameterDescription{ParameterOIDs: got.Parameters}).Encode(b)
 		if !hasRows {
 			b = pgwire.Append(b, 'n', nil)

@@ -38,7 +38,7 @@ type order struct {
 	Form                            form   `json:",omitempty"`
 	Path                            string
 	Token                           []byte     `json:",omitempty"`
-	Arrays                          [][]string `json:",omitempty"`
+	Hidden                          [][]string `json:",omitempty"`
 	Depth, Triggers, Room           int
 	Cued                            bool
 	Posting                         shardwire.Posting
@@ -85,7 +85,7 @@ func stepsOf(s *shardwire.Statement, in Context) ([]*step, error) {
 	if verb == "COPY" || s.Options&shardwire.WithRowDescription != 0 {
 		return nil, sqlerr.Unsupported("Send it from the client.", "this statement cannot run across shards in stored code")
 	}
-	switch o.SQL = o.withConstants(s.SQL, values, s.ParamTypes); {
+	switch o.SQL = o.withConstants(s.SQL, values, s.ParamTypes, s.IsCalled()); {
 	case verb == "CALL":
 		o.Form = anyRows
 	case !hasRows:
@@ -196,27 +196,41 @@ func elementType(value []byte, oid uint32) uint32 {
 	return binary.BigEndian.Uint32(value[at:])
 }
 
-// arrayParameters is how many parameters of pg_sluice.stepper share a step's arrays. Each use of one copies it whole.
-const arrayParameters = 8
+// hidingPlaces is how many parameters of pg_sluice.stepper share a step's hidden values. Each use of one copies it whole,
+// so only the first maxHidden values that are no gathered rows are hidden. A call has fewer variables, since they are the fields of a row.
+const (
+	hidingPlaces = 8
+	maxHidden    = 2000
+)
 
 // quietly keeps a constant from looking like the start of a frame in an error's context.
 var quietly = strings.NewReplacer(`"`, `\x22`, "%", "%%")
 
-// withConstants returns a step's format. Code that the step runs can read its text, in PG_CONTEXT and pg_cursors.
-// So gathered rows, which a view or policy may hide, stay parameters. So does the token, which follows those with values.
-func (o *order) withConstants(sql string, values []value, types []uint32) string {
-	constants, arrays := make([]string, len(values)), 0
+// unsampled are the types that PL/pgSQL cannot read a value as: none, unknown, cstring, void and anonymous rows.
+var unsampled = []uint32{0, pgtype.UnknownOID, 2275, 2278, pgtype.RecordOID, pgtype.RecordArrayOID}
+
+// withConstants returns a step's format. Code that the step runs can read its text, in PG_CONTEXT and pg_cursors. So gathered rows,
+// which a view or policy may hide, stay parameters. So do a call's variables, and the token, which follows those with values.
+func (o *order) withConstants(sql string, values []value, types []uint32, called bool) string {
+	constants := make([]string, len(values))
+	var sizes [hidingPlaces]int
+	hide := func(text []byte) string {
+		at := slices.Index(sizes[:], slices.Min(sizes[:]))
+		if sizes[at] += len(text) + 1; at == len(o.Hidden) {
+			o.Hidden = append(o.Hidden, nil)
+		}
+		o.Hidden[at] = append(o.Hidden[at], string(text))
+		return fmt.Sprintf("$%d, %d", at+2, len(o.Hidden[at])-1)
+	}
 	for i, v := range values {
 		switch {
 		case v.text == nil:
 			constants[i] = "NULL"
 		case v.isTexts:
-			at := arrays % arrayParameters
-			if arrays++; at == len(o.Arrays) {
-				o.Arrays = append(o.Arrays, nil)
-			}
-			constants[i] = fmt.Sprintf("sluice.step_array($%d, %d)", at+2, len(o.Arrays[at]))
-			o.Arrays[at] = append(o.Arrays[at], string(v.text))
+			constants[i] = "sluice.step_array(" + hide(v.text) + ")"
+		case called && i < maxHidden && !slices.Contains(unsampled, typeAt(types, i)):
+			// The sample of a domain has its base type, and is not checked.
+			constants[i] = "sluice.step_value(" + hide(v.text) + ", CASE WHEN false THEN NULL::" + typeName(i) + " END)"
 		default:
 			constants[i] = quietly.Replace(sqltext.Literal(string(v.text)))
 		}

@@ -30,10 +30,22 @@ func TestClassify(t *testing.T) {
 
 func TestParametersStayValues(t *testing.T) {
 	var o order
-	got := o.withConstants(`SELECT $1 % 2, '$2', $2, $3, $4, f($5)`, []value{{text: []byte(`'%1$s\"`)}, {}, {text: []byte{}}, {[]byte("{a}"), true}}, []uint32{25, 23})
+	got := o.withConstants(`SELECT $1 % 2, '$2', $2, $3, $4, f($5)`, []value{{text: []byte(`'%1$s\"`)}, {}, {text: []byte{}}, {[]byte("{a}"), true}}, []uint32{25, 23}, false)
 	want := `SELECT (E'''%%1$s\\\x22'::%1$s) %% 2, '$2', (NULL::%2$s), (E''), (sluice.step_array($2, 0)), f(($1))`
-	if got != want || !reflect.DeepEqual(o.Arrays, [][]string{{"{a}"}}) {
+	if got != want || !reflect.DeepEqual(o.Hidden, [][]string{{"{a}"}}) {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestALargeVariableIsCopiedOnlyForItself(t *testing.T) {
+	values, types := []value{{text: make([]byte, 1000)}}, []uint32{25}
+	for range 100 {
+		values, types = append(values, value{text: []byte("7")}), append(types, 23)
+	}
+	var o order
+	o.withConstants("SELECT", values, types, true)
+	if len(o.Hidden) != hidingPlaces || len(o.Hidden[0]) != 1 {
+		t.Errorf("it is in one of %d places, with %d values", len(o.Hidden), len(o.Hidden[0]))
 	}
 }
 

@@ -76,9 +76,6 @@ func codeWrites(s shardwire.Statement) bool {
 	return s.Effect == shardwire.RunsCode && s.Access.Writes != ""
 }
 
-// isCalled reports whether stored code has asked for a statement, as a deletion's trigger may.
-func isCalled(s shardwire.Statement) bool { return s.Nesting != nil && s.Nesting.Caller != "" }
-
 // takesRoom also leaves out the steps that come with a deletion. A client's insert may share its Request too.
 func (b *branch) takesRoom(s shardwire.Statement) bool {
 	if !addsData(s) {
@@ -95,7 +92,7 @@ func (p *pipeline) withinRoom(position int, s *shardwire.Statement) *shardwire.S
 	}
 	p.refused = cmp.Or(p.refused, position+1)
 	refusal := &shardwire.Statement{SQL: "SELECT 'sluice: no room'::pg_catalog.text::pg_catalog.int4", Options: shardwire.Once}
-	if isCalled(*s) {
+	if s.IsCalled() {
 		refusal.Nesting = &shardwire.Nesting{Caller: s.Nesting.Caller, Foreign: s.Nesting.Foreign}
 	}
 	return refusal
@@ -104,7 +101,7 @@ func (p *pipeline) withinRoom(position int, s *shardwire.Statement) *shardwire.S
 func (p *pipeline) lacksRoom(s *shardwire.Statement) bool {
 	level := p.t.room()
 	switch {
-	case level < room.Spent, p.Request.Role == "", level == room.Spent && isCalled(*s):
+	case level < room.Spent, p.Request.Role == "", level == room.Spent && s.IsCalled():
 		return false
 	case level == room.Gone && !p.Job.ChangesSchema && s.Options&shardwire.Privileged == 0 && s.Changes() && codeWrites(*s) && room.Deletes(s.SQL):
 		return true

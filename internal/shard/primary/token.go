@@ -22,13 +22,13 @@ func (t *term) findHush() error {
 }
 
 // parameters returns a statement's types and Bind, with the token if it is privileged. Any code can have PostgreSQL
-// quote parameters in contexts, which code can read. So the token and gathered rows are followed by a sluice.hush.
+// quote parameters in contexts, which code can read. So the token, gathered rows and a call's variables are followed by a sluice.hush.
 func (t *term) parameters(s *shardwire.Statement) (types []uint32, bind []byte, ok bool) {
 	added := make([]parameter, 0, 2)
 	if s.Options&shardwire.Privileged != 0 {
 		added = append(added, parameter{pgtype.ByteaOID, t.token})
 	}
-	if t.hush != 0 && (len(added) > 0 || hasGatheredRows(s)) {
+	if t.hush != 0 && (len(added) > 0 || hasGatheredRows(s) || s.IsCalled() && len(s.ParamTypes) > 0) {
 		added = append(added, parameter{oid: t.hush})
 	}
 	if len(added) == 0 {
