@@ -33,3 +33,30 @@ func TestAnUpgradeClosesTheHolesOfTheSixthRelease(t *testing.T) {
 	s.Fails("23503", "INSERT INTO child VALUES (2)")
 	s.Run("INSERT INTO child VALUES (1)")
 }
+
+// PostgreSQL reads the bytes of such a constant as the field's new type. Here they give a negative length.
+func TestConstantsThatCannotBePrintedStopNoUpgrade(t *testing.T) {
+	c := begun(t, sixth)
+	c.Session(t, 0).RunEach("CREATE TYPE pair AS (a int, b int); CREATE TYPE sound AS (a text); CREATE VIEW kept AS SELECT ('(fine)'::sound).a",
+		"CREATE FUNCTION given(p pair DEFAULT '(1,4)') RETURNS int LANGUAGE sql RETURN (p).a; CREATE VIEW shown AS SELECT ('(1,4)'::pair).a",
+		"CREATE TABLE t (id int, n int DEFAULT ('(1,4)'::pair).a); CREATE TABLE checked (id int CONSTRAINT low CHECK (id > ('(1,4)'::pair).a))",
+		"CREATE DOMAIN high AS int CHECK (VALUE > ('(1,4)'::pair).a); CREATE POLICY own ON t USING (id > ('(1,4)'::pair).a)",
+		"SELECT create_distributed_table('t', 'id'), create_distributed_table('checked', 'id')", "ALTER TYPE pair ALTER ATTRIBUTE b TYPE text")
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+
+	s := c.Session(t, 0)
+	s.Want("fine|2", "SELECT a, given('(2,x)') FROM kept")
+	s.Fails("22000", "SELECT given()", "TABLE shown", "INSERT INTO t VALUES (1)", "INSERT INTO checked VALUES (2)", "SELECT 2::high")
+	s.RunEach("ALTER TABLE t ALTER n SET DEFAULT 1", "ALTER TABLE checked DROP CONSTRAINT low", "INSERT INTO t VALUES (1), (2), (3)", "INSERT INTO checked SELECT generate_series(1, 3)")
+}
+
+//test:old-release
+func TestAnOlderViewSendsItsSignals(t *testing.T) {
+	c := begun(t, fifth)
+	c.Session(t, 0).Run(`CREATE VIEW signals AS SELECT pg_cancel_backend(1) AS cancelled, pg_terminate_backend(1) AS ended;
+		CREATE FUNCTION stop(pid int) RETURNS boolean RETURN pg_terminate_backend(pid)`)
+	testcluster.Check(t, c.Down())
+	c.Heal(t)
+	c.Session(t, 0).Want("f|f|f|0", "SELECT *, stop(1), strpos(pg_get_viewdef('signals'), 'backend_pg') FROM signals")
+}

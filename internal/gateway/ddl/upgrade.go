@@ -58,19 +58,27 @@ func passes(err error) bool {
 func (c *change) upgrade() error {
 	c.Txn.Record()
 	c.locked, c.shards = true, c.before.Shards
-	local := []shardwire.Statement{privileged("begin_change", string(single), ""), privileged("upgrade"), privileged("end_change")}
-	if err := c.do(first, local...); err != nil {
+	local := []shardwire.Statement{privileged("begin_change", string(single), ""), privileged("mend_expressions"), privileged("upgrade"), privileged("end_change")}
+	own, err := c.send(first, local...)
+	if err != nil {
 		return err
+	}
+	lost, err := pgwire.Rows(own[1][0].messages)
+	if err != nil {
+		return err
+	}
+	for _, object := range lost {
+		slog.Warn("a stored constant cannot be read", "object", string(object[0]))
 	}
 	keys, err := c.ask(privileged("published_keys"))
 	if err != nil {
 		return err
 	}
-	replies, err := c.send(c.others(), slices.Insert(local, 1, privileged("catch_up", keys.value()))...)
+	replies, err := c.send(c.others(), slices.Insert(local, 2, privileged("catch_up", keys.value()))...)
 	if err != nil {
 		return err
 	}
-	for _, given := range replies[2] {
+	for _, given := range replies[3] {
 		if err := c.do(first, privileged("pass_values", given.value())); err != nil {
 			return err
 		}
