@@ -23,7 +23,8 @@ func TestNoCodeWritesPastAnothersTriggers(t *testing.T) {
 	s.admin.RunEach("SELECT create_distributed_table('lent', 'id')", "ALTER TABLE lent ADD UNIQUE (v)")
 	s.tenant.Fails("0A000", "UPDATE own SET id = id + 100")
 
-	for table, code := range map[string]string{"defines": "COMMENT ON TABLE public.own IS 'on one shard'", "deletes": "DELETE FROM public.own"} {
+	for table, code := range map[string]string{"defines": "COMMENT ON TABLE public.own IS 'on one shard'", "deletes": "DELETE FROM public.own",
+		"rounds": "SET LOCAL extra_float_digits = -10", "skips": "SET sluice.arriving = off"} {
 		fill(table, code)
 		s.tenant.Run("SELECT create_distributed_table('%s', 'id')", table)
 		s.tenant.Fails("0A000", "UPDATE "+table+" SET id = id + 100")

@@ -56,17 +56,25 @@ BEGIN
       || ARRAY(SELECT relation FROM pg_lock_status() WHERE pid = sluice.backend_pid() AND mode = 'RowExclusiveLock')));
 END $$;
 
+-- The settings by which the rest of a move finds names, prints and reads values, and checks rows. This runs under any search path.
+CREATE FUNCTION pg_sluice.move_settings() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN pg_catalog.concat(ARRAY(SELECT coalesce(sluice.backend_setting(name, true), '') FROM pg_catalog.unnest('{search_path, datestyle, intervalstyle, extra_float_digits, lc_monetary, xmloption,
+    array_nulls, standard_conforming_strings, row_security, sluice.arriving, sluice.relocating}'::pg_catalog.text[]) name));
+END $$;
+
 -- For a part of the caller's own write, which has checks to defer. The owner gains nothing by that, since its triggers can do as much.
 -- The statement writes tables of one owner, and returns an element for each row. All tables' triggers are off meanwhile,
 -- so it fails if anything else was written, wherever the code was that did it.
 CREATE FUNCTION pg_sluice.write_as_owner(tables regclass[], statement text, subjects text[], path text) RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
   before CONSTANT numeric := pg_sluice.rows_written(tables);
+  settings CONSTANT text := pg_sluice.move_settings();
   found CONSTANT text[] := pg_sluice.call_runner(tables[1], statement, subjects, path);
 BEGIN
-  IF pg_catalog.textne(sluice.backend_setting('search_path', false), 'pg_catalog, pg_temp') THEN
-    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a table''s code has changed search_path while its rows moved to another shard',
-      HINT = 'Use SET LOCAL there, or a SET clause.';
+  IF pg_catalog.textne(pg_sluice.move_settings(), settings) THEN
+    RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = 'a table''s code has changed a setting while its rows moved to another shard',
+      HINT = 'Give that function a SET clause instead.';
   END IF;
   IF pg_sluice.rows_written(tables) - before IS DISTINCT FROM cardinality(found) THEN
     RAISE assert_failure USING SCHEMA = 'sluice', MESSAGE = format('the code of %s has written while its rows moved to another shard', tables[1]),
