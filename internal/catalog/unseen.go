@@ -48,3 +48,17 @@ func (f *Function) refusingBody() string {
 	}
 	return "BEGIN PERFORM " + refusal + " END"
 }
+
+// AttachedFunctions returns those that a read or write of a table may run, apart from its triggers, policies and defaults.
+func (c *Catalog) AttachedFunctions() []*Function {
+	found := c.unseenFunctions()
+	for _, r := range c.relations {
+		for _, oid := range r.Computes {
+			found = append(found, c.functionByOID[oid])
+		}
+	}
+	for _, cast := range c.hooks.Casts {
+		found = append(found, c.functionByOID[cast.Call.OID])
+	}
+	return slices.DeleteFunc(found, func(f *Function) bool { return f == nil })
+}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/sluicedb/sluice/test/plainpg"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -181,4 +183,24 @@ func TestAWayBackThatGivesUpLeavesNoTrigger(t *testing.T) {
 	cluster.RunEach(addRow, "REFRESH MATERIALIZED VIEW total", addRow)
 	m.fails("--back", "rows of public.total")
 	cluster.Run("TRUNCATE t CASCADE")
+}
+
+func TestAHangingGatewayKeepsNoWritesStopped(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
+	m := move{t, plainpg.Start(t), c.DSNs()[0], ""}
+	old := testcluster.Dial(t, m.from)
+	old.Run(oneTable)
+	m.pause()
+	open, wait := m.gated(old)
+	testcluster.Check(t, c.Signal("gateway-0", syscall.SIGSTOP))
+	defer func() { _ = c.Signal("gateway-0", syscall.SIGCONT) }()
+	open()
+	// The fence's triggers stay when it has been lifted.
+	old.Await("t", "SELECT count(*) > 0 AND NOT sluice_import.is_fenced() FROM pg_trigger WHERE tgname = 'sluice_import_fence'")
+	old.Run(addRow)
+	testcluster.Check(t, c.Signal("gateway-0", syscall.SIGCONT))
+	if said := wait(); !strings.Contains(said, "does not answer") || !strings.Contains(said, "switched") {
+		t.Error(said)
+	}
+	c.Session(t, 0).Want("2", countRows)
 }

@@ -9,23 +9,63 @@ import (
 	"github.com/sluicedb/sluice/test/witness"
 )
 
-// The old server keeps no log here, so its witnesses fail as the superuser.
-func TestAnImportRunsNoCodeAsTheOldServersSuperuser(t *testing.T) {
-	m, old, cluster := start(t, "CREATE USER tenant PASSWORD 'secret'; GRANT ALL ON SCHEMA public TO tenant; SET ROLE tenant", "SELECT create_distributed_table('t', 'k');")
+const tenant = "CREATE USER tenant PASSWORD 'p'; GRANT ALL ON SCHEMA public TO tenant; SET ROLE tenant;"
+
+// The old server keeps no log here, so its witnesses fail under the import's rights.
+const failingWitness = `CREATE OR REPLACE FUNCTION saw(place text, v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+	IF current_user IN ('postgres', 'sluice') THEN RAISE 'the % ran as %', place, current_user; END IF; RETURN v; END$$;`
+
+func TestAnImportRunsCodeOnlyAsItsOwner(t *testing.T) {
+	m, old, cluster := start(t, tenant, "SELECT create_distributed_table('t', 'k');")
 	old.Run("%s", witness.Code+"; "+fmt.Sprintf(witness.Table, "t", "")+`; ALTER TABLE t ADD PRIMARY KEY (k), FORCE ROW LEVEL SECURITY;
-		CREATE MATERIALIZED VIEW m AS SELECT k FROM t; CREATE INDEX ON m (k) WHERE k > saw('predicate', 0); `+witness.Namesakes+`;
-		CREATE OR REPLACE FUNCTION saw(place text, v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
-			IF current_user = 'postgres' THEN RAISE 'the % ran as the superuser', place; END IF; RETURN v; END$$; RESET ROLE`)
+		CREATE MATERIALIZED VIEW m AS SELECT k, age FROM t; CREATE INDEX ON m (k) WHERE k > saw('predicate', 0);
+		RESET ROLE; CREATE SCHEMA lent; GRANT ALL ON SCHEMA lent TO tenant; SET ROLE tenant;
+		CREATE TABLE lent.child (id int GENERATED ALWAYS AS IDENTITY, k int REFERENCES t, size size, note text); INSERT INTO lent.child (k, size) VALUES (1, 'large'), (2, NULL);
+		CREATE TRIGGER fired BEFORE INSERT OR DELETE ON lent.child FOR EACH ROW EXECUTE FUNCTION fired(); `+witness.Namesakes+"; "+failingWitness)
 	if _, err := testcluster.Dial(t, m.from).Try("SELECT count(*) FROM t"); testcluster.SQLState(err) != "P0001" {
 		t.Fatalf("the superuser's own query gave %v", err)
 	}
 	m.must("--check")
+	m.pause()
+	const changes = `UPDATE t SET name = name || '"\,(' WHERE k < 9; UPDATE lent.child SET note = CASE WHEN note IS NULL THEN '' END`
+	old.RunEach(changes, "INSERT INTO t (k) VALUES (21)")
+	app := dialAs(t, m.to, "tenant")
+	app.Fails("25006", "CREATE STATISTICS late ON (id + saw('statistics', 0)) FROM lent.child", "CREATE INDEX CONCURRENTLY ON lent.child (saw('index', id))")
 	m.must("--switch")
 	m.must("--compare")
 
-	cluster.Run("INSERT INTO t (k) VALUES (21)")
-	out, _ := m.command("--compare").CombinedOutput()
-	testcluster.KnownBug(t, "import-writes-with-its-own-rights", strings.Contains(string(out), "ran as the superuser"))
+	app.RunEach(changes, "DELETE FROM t WHERE k = 21", "TRUNCATE lent.child", "INSERT INTO lent.child (k, note) VALUES (3, '')", "COMMENT ON TABLE t IS NULL")
+	m.must("--back")
+	const rows = "SELECT md5(string_agg(concat(t), '' ORDER BY k)) FROM t; TABLE lent.child"
+	old.Want(app.Run(rows), rows)
+	cluster.Want("20", "SET ROLE tenant; SELECT count(*) FROM m")
+}
+
+func TestCodeCannotTakeTheImportsRights(t *testing.T) {
+	m, old, cluster := start(t, tenant+`CREATE TABLE t (id int PRIMARY KEY);
+		CREATE FUNCTION leave() RETURNS void LANGUAGE plpgsql AS $$BEGIN IF current_setting('session_replication_role') = 'replica' THEN RESET ROLE; END IF; END$$;
+		CREATE FUNCTION zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM public.leave(); RETURN 0; END'; CREATE STATISTICS folds ON (id + zero()) FROM t`, "")
+	m.fails("--check", "function zero may change a setting")
+	old.Run(`DROP STATISTICS folds; DROP FUNCTION zero; ALTER TABLE t ADD CONSTRAINT asks CHECK (query_to_xml('RESET ROLE', true, true, '') IS NULL) NOT VALID`)
+	m.fails("--check", "a check of t may change a setting")
+	old.Run("REVOKE DELETE ON t FROM tenant")
+	m.fails("--check", "tenant may not read, fill and empty its own public.t")
+	m.must("--check", "--accept", "code")
+
+	// A trigger is off on the cluster. On the way back it can fire, and PostgreSQL itself must hold it.
+	old.Run(`ALTER TABLE t DROP CONSTRAINT asks; CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.leave(); RETURN NEW; END';
+		CREATE TRIGGER fired BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fired(); ALTER TABLE t ENABLE ALWAYS TRIGGER fired`)
+	m.must("--switch")
+	cluster.Run("INSERT INTO t VALUES (1)")
+	m.fails("--back", `cannot set parameter "role" within security-restricted operation`)
+	m.must("--back", "--accept", "code")
+	old.Want("1", "TABLE t")
+}
+
+func TestCodeThatRunsAsATableIsMade(t *testing.T) {
+	m, _, _ := start(t, tenant+failingWitness+"CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (id + saw('constant', 0)) STORED)", "")
+	out, _ := m.command("--check").CombinedOutput()
+	testcluster.KnownBug(t, "import-defines-with-its-own-rights", strings.Contains(string(out), "ran as sluice"))
 }
 
 func TestTheClusterTakesNoLargeObjectAfterTheWayBack(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // check refuses a schema that shards cannot serve, and warns of tables that
 // cannot be written until others have been distributed too.
 func (c *change) check() error {
-	if err := cmp.Or(c.checkDomainDefault(), c.checkOverrides(), c.checkBounds(), c.checkDetached(), c.checkMonitor(), c.checkCommandSettings()); err != nil {
+	if err := cmp.Or(c.checkDomainDefault(), c.checkOverrides(), c.checkBounds(), c.checkDetached(), c.checkMonitor(), c.checkCommandSettings(), c.checkImport()); err != nil {
 		return err
 	}
 	if err := c.checkFrozenClock(); err != nil {

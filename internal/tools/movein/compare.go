@@ -75,6 +75,7 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 	var differing, compared atomic.Int64
 	err = inParallel(ctx, j.Jobs, f.way, snapshot, tables, func(ctx context.Context, w way, t apply.Table) error {
 		if !w.leader.isOld && slices.Contains(forced, t.Name) {
+			w.leader.owners = nil
 			if err := w.leader.run(ctx, "SET LOCAL ROLE "+reader); err != nil {
 				return err
 			}

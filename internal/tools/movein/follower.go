@@ -30,6 +30,7 @@ type follower struct {
 	way
 	stream *follow.Stream
 	batch  *apply.Batch
+	writer apply.Writer
 	// at is the position that was stored at storedAt.
 	at       follow.LSN
 	storedAt time.Time
@@ -63,7 +64,11 @@ func (j *job) follow(ctx context.Context, w way) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &follower{way: w, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables, equalities), at: at}
+	writer, err := j.writer(ctx, w.follower)
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{way: w, writer: writer, stream: follow.Open(ctx, &w.leader.config.Config, j.name, at), batch: apply.NewBatch(j.state.Tables, equalities), at: at}
 	if w.leader.isOld {
 		f.settled = j.state.Script.Settled
 	}
@@ -141,7 +146,7 @@ func (f *follower) next(due <-chan time.Time, inside bool) (e follow.Event, ok b
 func (f *follower) write(ctx context.Context) error {
 	if f.follower.PgConn().TxStatus() == 'I' {
 		// A large statement is written in parts, between which a deferrable key need not hold.
-		if err := f.follower.run(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED; SET LOCAL search_path = "+f.follower.path); err != nil {
+		if err := f.follower.run(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED; SET LOCAL search_path = "+f.follower.writingPath()); err != nil {
 			return err
 		}
 		if at, err := f.follower.position(ctx); err != nil {
@@ -150,7 +155,7 @@ func (f *follower) write(ctx context.Context) error {
 			return errors.New("another command has applied these changes")
 		}
 	}
-	return f.batch.Write(ctx, f.follower.Conn, f.at < f.settled)
+	return f.batch.Write(ctx, f.writer, f.at < f.settled)
 }
 
 func (f *follower) commit(ctx context.Context, through follow.LSN) error {

@@ -145,7 +145,7 @@ func passes(err error) bool {
 		return slices.Contains([]string{sqlerr.CodeRestart, sqlerr.CodeUnknown, sqlerr.CodeOverloaded, "40P01", "55006", "57P01", "57P02", "57P03"}, code)
 	}
 	_, network := errors.AsType[net.Error](err)
-	return network || errors.Is(err, follow.ErrSilent) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || pgconn.SafeToRetry(err)
+	return network || errors.Is(err, follow.ErrSilent) || errors.Is(err, errHangs) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || pgconn.SafeToRetry(err)
 }
 
 func (j *job) say(format string, args ...any) {
@@ -201,7 +201,7 @@ func (j *job) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if j.state.Phase != unbegun {
+	if j.actForOwners(); j.state.Phase != unbegun {
 		j.say("%s", j.state.Phase)
 	}
 	err = j.act(ctx)
@@ -458,7 +458,7 @@ func (j *job) prepare(ctx context.Context) (err error) {
 	if err = cmp.Or(err, j.refuse(obstacles)); err == nil {
 		s.Script, err = j.readScript(ctx)
 	}
-	if err == nil {
+	if j.actForOwners(); err == nil {
 		s.Tables, err = j.old.tables(ctx)
 	}
 	if err == nil {

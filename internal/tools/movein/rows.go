@@ -173,7 +173,10 @@ func (w way) copy(ctx context.Context, relation, query string, into *apply.Table
 	err = w.leader.read(ctx, relation, query, func(query string) error {
 		return w.follower.onUsersPath(ctx, func() (err error) {
 			if err = w.follower.run(ctx, "BEGIN; "+w.follower.guard); err == nil {
-				rows, err = w.pipe(ctx, query, into)
+				err = w.follower.asOwner(ctx, relation, func() (err error) {
+					rows, err = w.pipe(ctx, query, into)
+					return err
+				})
 			}
 			if err != nil {
 				return errors.Join(err, w.follower.run(ctx, "ROLLBACK"))

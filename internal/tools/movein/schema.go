@@ -22,11 +22,11 @@ import (
 //go:embed obstacles.sql
 var obstaclesSQL string
 
-// ownersSQL gives objects back to the roles that come along. A column's sequence follows its table. What pg_database_owner has goes to that owner.
-const ownersSQL = `SELECT format('ALTER %s %s OWNER TO %I', replace(replace(type, 'statistics object', 'statistics'), 'composite ', ''), identity, rolname)
+// ownersSQL gives objects back to the roles that come along, and tells how a dump begins to make each. A column's sequence follows its table. What pg_database_owner has goes to that owner.
+const ownersSQL = `SELECT format('ALTER %s %s OWNER TO %I', kind, identity, rolname), format('CREATE %s %s', upper(kind), split_part(identity, '(', 1))
 	FROM pg_database d, LATERAL (SELECT classid, objid, refobjid FROM pg_shdepend WHERE deptype = 'o' AND dbid = d.oid
 		UNION SELECT tableoid, oid, datdba FROM pg_namespace WHERE nspowner = 'pg_database_owner'::regrole) s
-		JOIN pg_roles r ON r.oid = refobjid, pg_identify_object(classid, objid, 0)
+		JOIN pg_roles r ON r.oid = refobjid, pg_identify_object(classid, objid, 0), replace(replace(type, 'statistics object', 'statistics'), 'composite ', '') kind
 	WHERE datname = current_database() AND NOT rolsuper AND type NOT IN ('extension', 'default acl', 'publication', 'large object')
 		AND identity !~ '^pg_(toast_)?temp(_[0-9]+)?([.]|$)'
 		AND NOT EXISTS (SELECT FROM pg_depend p WHERE (p.classid, p.objid, p.objsubid) = (s.classid, s.objid, 0) AND (p.deptype IN ('e', 'i') OR p.deptype = 'a' AND type = 'sequence'))
@@ -54,6 +54,8 @@ type script struct {
 	Before, After []string
 	// ClusterRoles are those that the cluster had at the switch.
 	ClusterRoles []roleLine
+	// Owners has the roles whose rights are used on some relations; see owners.go.
+	Owners map[string]string
 	// Accepted names the obstacles that the user has accepted.
 	Accepted []string
 	// Built has both sides' definitions of the objects that differed when they had just been made, as by the placement or the version.
@@ -68,21 +70,45 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 	s.Roles, s.LeftBehind, err = j.readRoles(ctx)
 	before, rights, err1 := j.dump(ctx, "pre-data")
 	after, laterRights, err2 := j.dump(ctx, "post-data")
-	owners, err3 := j.old.qualified(ctx, ownersSQL)
+	owners, laterOwners, err3 := j.readOwners(ctx, after)
 	access, err4 := j.old.qualified(ctx, accessSQL)
+	a, err5 := j.readActing(ctx)
+	// No role may log in while sluice still owns its functions.
+	var bar, roles, admit []string
 	for _, line := range s.Roles {
-		s.Before = append(s.Before, line.Make)
+		switch {
+		case line.Key == "public":
+			bar = append(bar, line.Make)
+		case strings.HasPrefix(line.Key, "CONNECT"):
+			admit = append(admit, line.Make)
+		default:
+			roles = append(roles, line.Make)
+		}
 	}
 	reset := []string{"RESET ALL"}
 	// The first suspension is for forced row security, and the second for the triggers that are made after the rows.
 	suspend := []string{"SELECT sluice.suspend_triggers(true)"}
-	s.Before = slices.Concat(s.Before, before, reset, split(j.Placement), suspend)
+	s.Before = slices.Concat(a.mark, bar, roles, before, owners, a.lend, reset, split(j.Placement), suspend)
 	// A new owner gets all rights of the former one, so the rights come last.
 	// A view's query runs as its owner, so it waits for both.
 	refreshes := slices.DeleteFunc(slices.Clone(after), func(text string) bool { return !isRefresh(text) })
-	s.After = slices.Concat(slices.DeleteFunc(after, isRefresh), owners, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
-	s.Accepted = j.state.Script.Accepted
-	return s, cmp.Or(err, err1, err2, err3, err4)
+	s.After = slices.Concat(a.withKeys(slices.DeleteFunc(after, isRefresh)), laterOwners, a.regain, admit, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
+	s.Accepted, s.Owners = j.state.Script.Accepted, a.owners
+	return s, cmp.Or(err, err1, err2, err3, err4, err5)
+}
+
+// readOwners returns the statements of ownersSQL. An object gets its owner before any rows come, unless it is made after them.
+func (j *job) readOwners(ctx context.Context, after []string) (early, late []string, err error) {
+	type owned struct{ Give, Make string }
+	objects, err := collect(ctx, j.old, pgx.RowToStructByPos[owned], ownersSQL)
+	for _, o := range objects {
+		if slices.ContainsFunc(after, func(statement string) bool { return strings.HasPrefix(statement, o.Make) }) {
+			late = append(late, o.Give)
+		} else {
+			early = append(early, o.Give)
+		}
+	}
+	return early, late, err
 }
 
 func isRefresh(statement string) bool {
@@ -156,8 +182,9 @@ func (j *job) obstacles(ctx context.Context) ([]obstacle, error) {
 	if err != nil {
 		return nil, err
 	}
-	inexact, err := j.old.inexactValues(ctx)
-	return append(obstacles, inexact...), err
+	inexact, err1 := j.old.inexactValues(ctx)
+	unable, err2 := j.unableOwners(ctx)
+	return slices.Concat(obstacles, inexact, unable), cmp.Or(err1, err2)
 }
 
 var errObstacles = errors.New("there are obstacles")

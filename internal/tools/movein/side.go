@@ -45,6 +45,8 @@ type side struct {
 	path string
 	// guard begins each transaction that changes the cluster; see turn.go.
 	guard string
+	// owners are the roles that work on some of the cluster's relations; see owners.go.
+	owners map[string]string
 }
 
 func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
@@ -66,7 +68,7 @@ func connect(ctx context.Context, config *pgx.ConnConfig) (side, error) {
 // again opens another connection to the same side.
 func (s side) again(ctx context.Context) (side, error) {
 	other, err := connect(ctx, s.config)
-	other.isOld, other.path, other.guard = s.isOld, s.path, s.guard
+	other.isOld, other.path, other.guard, other.owners = s.isOld, s.path, s.guard, s.owners
 	return other, err
 }
 

@@ -14,39 +14,46 @@ import (
 // Writes are stopped once catching up takes less than closeEnough, or has ceased to get quicker.
 const closeEnough = 300 * time.Millisecond
 
-// handOver stops the leader's writes, and gives the follower all of them. It returns when they stopped. If it fails, the caller must let them go on.
+// handOver stops the leader's writes, and gives the follower all of them. It calls stopping just before it stops them. If it fails, the caller must let them go on.
 //
 // It proves both sides equal at one moment while writes go on. From there the stream has every change of rows but those of DDL, so that
-// only DDL, objects, roles, materialized views and sequences need another look once writes have stopped.
-func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error) {
+// only DDL, objects, roles, materialized views, sequences and inexact values need another look once writes have stopped.
+func (j *job) handOver(ctx context.Context, w way, stopping func()) error {
 	if err := w.leader.unfence(ctx); err != nil { // after a command that died half way
-		return stopped, err
+		return err
 	}
 	// A refresh counts before it commits, so the wait for writers comes second.
 	refreshes, err := w.leader.refreshes(ctx)
 	if err != nil {
-		return stopped, err
+		return err
 	}
 	if err := w.leader.awaitWriters(ctx, fencePatience); err != nil {
-		return stopped, fmt.Errorf("stop the writes: %w", err)
+		return fmt.Errorf("stop the writes: %w", err)
 	}
 	checkLayout, err := j.watchLayout(ctx, w)
 	if err != nil {
-		return stopped, err
+		return err
 	}
 	f, err := j.follow(ctx, w)
 	if err != nil {
-		return stopped, err
+		return err
 	}
 	defer f.close()
+	checkValues, err := j.watchValues(ctx, f)
+	if err != nil {
+		return err
+	}
 	if err := j.compare(ctx, f); err != nil {
-		return stopped, err
+		return err
 	}
 	j.say("catching up")
 	for last := time.Duration(0); ; {
 		began := time.Now()
 		if err := f.catchUp(ctx); err != nil {
-			return stopped, err
+			return err
+		}
+		if err := checkValues(ctx); err != nil {
+			return err
 		}
 		took := time.Since(began)
 		if took < closeEnough || last != 0 && took >= last {
@@ -54,27 +61,30 @@ func (j *job) handOver(ctx context.Context, w way) (stopped time.Time, err error
 		}
 		last = took
 	}
-	stopped = time.Now()
+	stopping()
 	if err := w.leader.fence(ctx); err != nil {
-		return stopped, fmt.Errorf("stop the writes: %w", err)
+		return fmt.Errorf("stop the writes: %w", err)
 	}
 	if err = checkLayout(); err == nil {
 		err = f.catchUp(ctx)
 	}
 	if err == nil {
+		err = checkValues(ctx)
+	}
+	if err == nil {
 		err = j.compareObjects(ctx)
 	}
 	if err != nil {
-		return stopped, err
+		return err
 	}
 	if now, err := w.leader.refreshes(ctx); err != nil {
-		return stopped, err
+		return err
 	} else if now != refreshes || !w.leader.isOld {
 		if err := j.carryViews(ctx, w); err != nil {
-			return stopped, err
+			return err
 		}
 	}
-	return stopped, copySequences(ctx, w)
+	return copySequences(ctx, w)
 }
 
 const resumeSQL = "SELECT sluice.suspend_triggers(false)"
@@ -93,12 +103,13 @@ func (j *job) switchOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return j.changeLeader(ctx, way{j.old, j.cluster}, j.beginWayBack, switched, resumeSQL+"; "+unmarkSQL)
+}
+
+// beginWayBack has the cluster keep its changes from now on, for the old server.
+func (j *job) beginWayBack(ctx context.Context) (err error) {
 	var at follow.LSN
-	stopped, err := j.handOver(ctx, way{j.old, j.cluster})
-	if err == nil {
-		j.state.Script.ClusterRoles, err = j.readClusterRoles(ctx)
-	}
-	if err == nil {
+	if j.state.Script.ClusterRoles, err = j.readClusterRoles(ctx); err == nil {
 		err = j.save(ctx)
 	}
 	if err == nil {
@@ -107,33 +118,38 @@ func (j *job) switchOver(ctx context.Context) error {
 	if err == nil {
 		err = j.cluster.QueryRow(ctx, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE slot_name = $1", j.name).Scan(&at)
 	}
-	if err == nil {
-		err = j.old.run(ctx, j.old.setPosition(at))
-	}
 	if err != nil {
-		return errors.Join(err, j.letWrite(ctx, j.old))
+		return err
 	}
-	return j.conclude(ctx, j.old, stopped, switched, resumeSQL)
+	return j.old.run(ctx, j.old.setPosition(at))
 }
 
-// conclude enters the phase in which a fenced side no longer leads.
-func (j *job) conclude(ctx context.Context, leader side, stopped time.Time, next phase, with string) error {
+func (j *job) switchBack(ctx context.Context) error {
+	return j.changeLeader(ctx, way{j.cluster, j.old}, j.carryRolesBack, returning, "")
+}
+
+// changeLeader hands over, does some last work, and enters the phase in which the fenced side no longer leads.
+func (j *job) changeLeader(ctx context.Context, w way, last func(context.Context) error, next phase, with string) error {
+	var stopped time.Time
+	work, giveUp := context.WithCancelCause(ctx)
+	err := j.handOver(work, w, func() {
+		stopped = time.Now()
+		go w.follower.watch(work, giveUp)
+	})
+	if err == nil {
+		err = last(work)
+	}
+	if giveUp(nil); errors.Is(context.Cause(work), errHangs) {
+		err = errHangs
+	}
+	if err != nil {
+		return errors.Join(err, j.letWrite(ctx, w.leader))
+	}
 	if err := j.enter(ctx, next, with); client.Code(err) != "" && !passes(err) {
-		return errors.Join(err, j.letWrite(ctx, leader))
+		return errors.Join(err, j.letWrite(ctx, w.leader))
 	} else if err != nil { // it may have committed, or do so yet
 		return errors.Join(err, j.letLeaderWrite(ctx))
 	}
 	j.say("writes were stopped for %v", time.Since(stopped).Round(time.Millisecond))
 	return nil
-}
-
-func (j *job) switchBack(ctx context.Context) error {
-	stopped, err := j.handOver(ctx, way{j.cluster, j.old})
-	if err == nil {
-		err = j.carryRolesBack(ctx)
-	}
-	if err != nil {
-		return errors.Join(err, j.letWrite(ctx, j.cluster))
-	}
-	return j.conclude(ctx, j.cluster, stopped, returning, "")
 }

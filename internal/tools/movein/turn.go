@@ -66,7 +66,7 @@ const liftTime = 30 * time.Second
 func (j *job) letWrite(ctx context.Context, leader side) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTime)
 	defer cancel()
-	if j.old.run(ctx, "ROLLBACK") == nil && leader.run(ctx, "ROLLBACK") == nil && leader.unfence(ctx) == nil {
+	if leader.run(ctx, "ROLLBACK") == nil && leader.unfence(ctx) == nil {
 		return nil
 	}
 	return j.letLeaderWrite(ctx)

@@ -31,16 +31,29 @@ func (s *side) leavePath(ctx context.Context) error {
 	return s.QueryRow(ctx, pathSQL, schemas).Scan(&s.path)
 }
 
+// writingPath is the users' path, on which no temporary type that their code has made can hide a built-in one.
+func (s side) writingPath() string {
+	if s.isOld {
+		return s.path + ", pg_temp"
+	}
+	return s.path
+}
+
 // onUsersPath does work that runs users' code, which may name things without a schema. The work's own SQL must not.
 func (s side) onUsersPath(ctx context.Context, work func() error) error {
-	if err := s.run(ctx, "SET search_path = "+s.path); err != nil {
+	return s.with(ctx, "SET search_path = "+s.path, "SET search_path = "+ownPath, work)
+}
+
+// with does work between two statements that change the session.
+func (s side) with(ctx context.Context, set, reset string, work func() error) error {
+	if err := s.run(ctx, set); err != nil {
 		return err
 	}
 	err := work()
 	if s.PgConn().TxStatus() == 'E' { // the rollback will undo it
 		return err
 	}
-	return errors.Join(err, s.run(ctx, "SET search_path = "+ownPath))
+	return errors.Join(err, s.run(ctx, reset))
 }
 
 // The view gives the function's owner all rows, whatever rights and policies it has left itself.
@@ -52,7 +65,7 @@ const readerSQL = `CREATE TEMP VIEW sluice_rows AS %s; GRANT SELECT ON pg_temp.s
 // and statistics. So on the old server a function of its owner does it, and all that this code leaves behind is rolled back.
 func (s side) read(ctx context.Context, relation, query string, work func(query string) error) error {
 	if !s.isOld {
-		return s.onUsersPath(ctx, func() error { return work(query) })
+		return s.onUsersPath(ctx, func() error { return s.asOwner(ctx, relation, func() error { return work(query) }) })
 	}
 	begin, undo := "BEGIN", "ROLLBACK"
 	if s.PgConn().TxStatus() != 'I' {

@@ -89,6 +89,9 @@ func (w way) carryView(ctx context.Context, v view, populated bool) (equal bool,
 	staged, rows := fmt.Sprint("sluice_import.staged_", v.OID), fmt.Sprint("sluice_import.rows_of_", v.OID)
 	err = w.follower.write(ctx, fmt.Sprintf("CREATE TABLE %s (LIKE %s); CREATE VIEW %s AS TABLE %[1]s; GRANT USAGE ON SCHEMA sluice_import TO %[4]s; GRANT SELECT ON %[3]s TO %[4]s",
 		staged, v.Name, rows, v.Owner))
+	if err == nil && w.follower.owners[v.Name] != "" {
+		err = w.follower.write(ctx, "GRANT INSERT ON "+staged+" TO "+v.Owner)
+	}
 	if err == nil {
 		_, err = w.copy(ctx, v.Name, "TABLE "+v.Name, &apply.Table{Name: staged})
 	}

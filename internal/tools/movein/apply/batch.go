@@ -1,11 +1,9 @@
 package apply
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -20,7 +18,8 @@ type Batch struct {
 	tables    map[string]*Table
 	relations map[uint32]*Table
 	changes   map[*Table]*changes
-	emptied   []string
+	emptied   []*Table
+	watched   map[*Table]*written
 	// computed marks the generated columns of each relation of the stream.
 	computed map[uint32][]bool
 	// Size is roughly the bytes of those changes.
@@ -29,7 +28,7 @@ type Batch struct {
 
 // NewBatch returns an empty one, for one stream.
 func NewBatch(tables []Table, equalities []Equality) *Batch {
-	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}, computed: map[uint32][]bool{}}
+	b := &Batch{tables: map[string]*Table{}, relations: map[uint32]*Table{}, changes: map[*Table]*changes{}, computed: map[uint32][]bool{}, watched: map[*Table]*written{}}
 	for _, t := range tables {
 		t.Columns = slices.Clone(t.Columns)
 		b.tables[t.Name] = &t
@@ -79,7 +78,7 @@ func (b *Batch) Add(message pglogrepl.Message) error {
 	case *pglogrepl.TruncateMessage:
 		for _, id := range m.RelationIDs {
 			delete(b.changes, b.relations[id])
-			b.emptied, b.Size = append(b.emptied, b.relations[id].Name), b.Size+overhead
+			b.emptied, b.Size = append(b.emptied, b.relations[id]), b.Size+overhead
 		}
 	}
 	return nil
@@ -120,21 +119,22 @@ func (b *Batch) of(relation uint32) *changes {
 	return b.changes[t]
 }
 
-// Write empties the batch into a connection's open transaction. Both servers must print values alike.
+// Write empties the batch into an open transaction. Both servers must print values alike.
 // If rows may be missing, because a later TRUNCATE was in the copy already, it passes over their changes.
-func (b *Batch) Write(ctx context.Context, conn *pgx.Conn, mayLack bool) error {
-	for _, name := range b.emptied { // TRUNCATE minds foreign keys even when they are off
-		if _, err := conn.Exec(ctx, "DELETE FROM ONLY "+name); err != nil {
-			return err
+func (b *Batch) Write(ctx context.Context, w Writer, mayLack bool) error {
+	for _, t := range b.emptied { // TRUNCATE minds foreign keys even when they are off
+		if _, err := w.Delete(ctx, t, Deletion{Match: everything}); err != nil {
+			return fmt.Errorf("empty %s: %w", t.Name, err)
 		}
 	}
 	for _, c := range b.changes {
-		rows, err := c.deleteGone(ctx, conn)
+		rows, err := c.deleteGone(ctx, w)
 		if err == nil {
 			rows, err = c.finish(rows, mayLack)
 		}
 		if err == nil && rows != nil {
-			_, err = conn.PgConn().CopyFrom(ctx, c.copyText(rows), c.CopyIn())
+			b.watched[c.Table].add(c.Table, rows)
+			err = w.Insert(ctx, c.Table, rows)
 		}
 		if err != nil {
 			return fmt.Errorf("write %s: %w", c.Name, err)
@@ -162,63 +162,52 @@ func (t *Table) CopyIn() string {
 	return "COPY " + t.Name + " (" + t.List() + ") FROM STDIN"
 }
 
-func (c *changes) deleteGone(ctx context.Context, conn *pgx.Conn) (deleted []values, err error) {
+func (c *changes) deleteGone(ctx context.Context, w Writer) ([]values, error) {
 	if len(c.gone) == 0 {
 		return nil, nil
 	}
-	var key, stored, casts, equals, arrays, returned []string
-	gone := slices.Collect(maps.Values(c.gone))
-	args, whole := []any{pgx.QueryExecModeExec}, c.needsRows() // that mode asks for text
+	var gone []values
+	for _, equal := range c.gone {
+		gone = append(gone, equal[0])
+	}
+	d, whole := Deletion{Match: c.match(gone)}, c.needsRows()
 	for i, column := range c.Columns {
-		name := sqltext.Quote(column.Name)
-		if returned = append(returned, name); !column.Key && !whole {
-			returned[i] = "NULL"
+		if d.Returned = append(d.Returned, sqltext.Quote(column.Name)); !column.Key && !whole {
+			d.Returned[i] = "NULL"
 		}
+	}
+	return w.Delete(ctx, c.Table, d)
+}
+
+var everything = Match{Condition: "true"}
+
+// match finds the stored rows that have the keys of some others.
+func (t *Table) match(rows []values) (m Match) {
+	var key, stored, casts, equals, arrays []string
+	for i, column := range t.Columns {
 		if column.Key {
+			name := sqltext.Quote(column.Name)
 			left, right := "stored."+name, "gone."+name+"::"+column.Type
 			key, stored, casts = append(key, name), append(stored, left), append(casts, right)
 			equals = append(equals, column.equality.of(left, right))
-			arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", len(args)))
-			args = append(args, columnOf(gone, i, column))
+			m.Arrays = append(m.Arrays, columnOf(rows, i, column))
+			arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[])", len(m.Arrays)))
 		}
 	}
 	list := func(items []string) string { return strings.Join(items, ", ") }
-	if !c.Keyed { // columns may be NULL, or have no equality
+	if !t.Keyed { // columns may be NULL, or have no equality
 		equals = []string{Equality{Cast: "::pg_catalog.text"}.of("ROW("+list(stored)+")", "ROW("+list(casts)+")")}
 	}
-	rows, _ := conn.Query(ctx, fmt.Sprintf("DELETE FROM ONLY %s AS stored WHERE EXISTS (SELECT FROM ROWS FROM (%s) AS gone (%s) WHERE %s) RETURNING %s",
-		c.Name, list(arrays), list(key), strings.Join(equals, " AND "), list(returned)), args...)
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (v values, _ error) {
-		for _, value := range row.RawValues() {
-			v = append(v, bytes.Clone(value))
-		}
-		return v, nil
-	})
+	m.Condition = fmt.Sprintf("EXISTS (SELECT FROM ROWS FROM (%s) AS gone (%s) WHERE %s)", list(arrays), list(key), strings.Join(equals, " AND "))
+	return m
 }
 
-func columnOf(rows [][]values, at int, column Column) (texts []*string) {
-	for _, gone := range rows {
-		if texts = append(texts, nil); gone[0][at] != nil {
-			texts[len(texts)-1] = new(column.input(gone[0][at]))
+func columnOf(rows []values, at int, column Column) string {
+	texts := make([][]byte, len(rows))
+	for n, row := range rows {
+		if row[at] != nil {
+			texts[n] = append([]byte{}, column.input(row[at])...)
 		}
 	}
-	return texts
-}
-
-var copyEscapes = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, "\t", `\t`)
-
-func (t *Table) copyText(rows []values) *bytes.Buffer {
-	var text bytes.Buffer
-	for _, row := range rows {
-		for i, value := range row {
-			if i > 0 {
-				text.WriteByte('\t')
-			}
-			if _, _ = copyEscapes.WriteString(&text, t.Columns[i].input(value)); value == nil {
-				text.WriteString(`\N`)
-			}
-		}
-		text.WriteByte('\n')
-	}
-	return &text
+	return sqltext.Array(texts)
 }

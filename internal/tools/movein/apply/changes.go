@@ -34,7 +34,7 @@ type Column struct {
 }
 
 // values has the text of each column. NULL is nil.
-type values [][]byte
+type values = [][]byte
 
 func (t *Table) keyOf(v values) string {
 	var key []byte
@@ -48,7 +48,7 @@ func (t *Table) keyOf(v values) string {
 
 // newRow is one to be copied. The stream leaves out large values that have not changed: those columns come from the stored row with the key origin.
 type newRow struct {
-	values
+	values    values
 	unchanged []int
 	origin    string
 }
