@@ -6,6 +6,10 @@
 
 **Cause.** PostgreSQL lets that change pass, and then reads the stored bytes as the new type. The upgrade describes all objects in one transaction, which prints their expressions.
 
-**Open.** Catching the error for functions would leave views, checks and domains. It would also take a passing fault for a broken object, and store that. A fix needs a description that says "refused" for every kind of object.
+**Options.** Catching the error where objects are described would need a description that says "refused" for each kind of object, and would leave the dozen other places that print expressions. Keeping the old description would leave those too. The constant's bytes mean nothing any more, so we replace the constant itself.
 
-**Test.** None.
+**Fix.** The upgrade first prints each stored constant of a user's type by itself, in every catalog that has expressions. One that fails becomes a call of `sluice.lost_constant`, which raises 22000, and the gateway logs its object. Errors that may pass, such as those of a disk, still stop the upgrade, so that no sound constant is lost. This release describes such objects at `ALTER TYPE`, which therefore fails.
+
+**Cost.** One pass over the stored expressions in each upgrade.
+
+**Test.** `TestConstantsThatCannotBePrintedStopNoUpgrade` in `test/upgrade`.

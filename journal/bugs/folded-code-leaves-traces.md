@@ -1,13 +1,27 @@
-# Code that the planner runs leaves traces on a shared backend
+# Code that the planner ran left traces on a shared backend
 
-Found by a model testing roles and rights. It is open.
+Found by a model testing roles and rights.
 
-**How it shows.** A function in a table's statistics calls one that runs `PREPARE mine`. Another session of that role then gets 42P05 from a query on the table. `DEALLOCATE ALL` runs there too. Once, after it had dropped the statement that was being planned, that query got a senseless 42601, so PostgreSQL may use freed memory then.
+**How it showed.** A function in a table's statistics called one that ran `PREPARE mine`. Another session of that role then got 42P05 from a query on the table. `DEALLOCATE ALL` ran there too, and freed the statement that was being planned. While no table was distributed, dynamic SQL could leave any setting in the same way.
 
-**Cause.** Such a function is refused when a statement calls it. But the planner runs the constant calls in statistics, indexes, partition keys and checks, which no proof of a query sees. So the statement counts as leaving no trace, and its backend is neither reset nor kept for its session. By the same reasoning a setting could stay, which we tried once and did not see.
+**Cause.** Such a function is refused when a statement calls it. But the planner runs the constant calls in statistics, indexes, partition keys and checks, which no proof of a query sees. It also puts an operator's negator in its place. And a function that has been altered to `VOLATILE` stays in its index or range type, so it was not enough to watch the immutable ones.
 
-**What is closed.** Replacing one of the node's statements takes its random name, which [notices no longer give](statistics-function-prints-hidden-rows.md). `EXECUTE` of such text gets 0A000.
+**Options.**
 
-**What to try.** Make a function that may never be called raise that refusal in its own body, in SQL as in PL/pgSQL. And count a table's folded functions as code of each query on it.
+| Option | Verdict |
+| --- | --- |
+| Refuse such functions in DDL | Existing clusters would keep them, and dumps would not restore. |
+| Count a table's folded functions as code of each query on it | Views, heirs, foreign keys and range types each need their own list, and each list so far has had a gap. |
+| Count them for all statements | Chosen where the code is allowed at all. It is slow, but only in a database that has such a function. |
+| Let the body refuse | Chosen for code that is never allowed. It rests on no proof about callers. |
 
-**Test.** `TestWhatFoldedCodeLeavesOnABackend` in `test/calls`, as a known bug.
+**Fix.**
+
+- Shards keep a body that raises 0A000 for any function with `PREPARE`, `DEALLOCATE`, `DISCARD` or `LISTEN`. Clients still see their own text.
+- The guard before `EXECUTE` refuses the first two as well.
+- Shard 0 lists the functions of statistics and range types, and those of indexes that are no longer immutable. If one of them, or of an operator or a check, may change a setting or run SQL that the gateway has not read, every statement counts as leaving traces.
+- A statement that may run such SQL is not kept prepared. `DEALLOCATE ALL` spares the unnamed statement, so a text that gets past the guard frees nothing of the node's that is in use.
+
+**Cost.** Statements with dynamic SQL that makes no call are planned each time. DDL other than on tables lists those functions again.
+
+**Tests.** `TestFoldedCodeCannotChangePreparedStatements` and `TestUnseenCodeLeavesNothingToOtherSessions` in `test/calls`.

@@ -8,6 +8,6 @@
 
 **Fix.** They come last, as in `pg_restore`, each in a transaction of its own, since only then does the cluster fill another's view. So the check does not rehearse them. Leaving them out would have moved the work into the switch's pause.
 
-**Cost.** A view whose owner may no longer read its tables now stops the import until it is given that right. The functions of checks, indexes and statistics still run as `sluice` during the load, which is a known issue.
+**Cost.** A view whose owner may no longer read its tables now stops the import until it is given that right.
 
 **Test.** `TestAnImportFillsAViewAsItsOwner` in `test/movein`.

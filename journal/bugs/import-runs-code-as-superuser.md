@@ -8,8 +8,8 @@
 
 **Fix.** Its own SQL has `pg_catalog, pg_temp`. Each table is read through a temporary `SECURITY DEFINER` function of its owner, in a read-only transaction that is rolled back. A view of the superuser's gets that function past policies. Plain `COPY` plans nothing, but cannot read a table in pieces.
 
-**Left.** Writes still run a table's code with the import's rights, as a restore does: those of `sluice` on the cluster, and the superuser's on the way back. They use `COPY FROM STDIN`, which no function can run. It is a known issue.
+Writes [followed later](import-writes-with-its-own-rights.md).
 
 **Cost.** Each piece takes a transaction id on the old server.
 
-**Test.** `TestAnImportRunsNoCodeAsTheOldServersSuperuser` in `test/movein`.
+**Test.** `TestAnImportRunsCodeOnlyAsItsOwner` in `test/movein`.

@@ -14,7 +14,7 @@
 | Any restricted operation, such as a key's fill | The role is `origin` inside it, whatever its caller has. |
 | Evicting and storing a row | These need the role, since turning off one table's triggers would update `pg_class` and make all moves take turns. `pg_sluice.write_as_owner` compares PostgreSQL's counts of written rows, in the catalogs and all locked tables, with the rows that its statement returns. Any other write gives 0A000. |
 
-A read-only transaction would not do: the planner runs such code before the statement's own write is allowed. Nor would the command counter, which the notes of global keys advance. A guarding trigger on every table would have cost all writes something. The code may still change settings, as it can in any statement; the replication role gives that no more effect.
+A read-only transaction would not do: the planner runs such code before the statement's own write is allowed. Nor would the command counter, which the notes of global keys advance. A guarding trigger on every table would have cost all writes something. Changes of settings are [checked too](moving-row-changes-its-settings.md).
 
 **Cost.** A statement that moves rows lists the locks twice on each shard that rows leave, and twice where they arrive. An `ENABLE ALWAYS` trigger that writes for such a row is now refused.
 

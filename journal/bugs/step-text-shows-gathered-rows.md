@@ -8,7 +8,7 @@ Found by a model looking for siblings of [printed plans](set-clause-prints-hidde
 
 **Fix.** Arrays of text, which is how gathered rows travel, stay parameters, and an immutable function makes constants of them for the planner. They are dealt over eight, since PostgreSQL copies a parameter for each use. Other constants have their double quotes escaped, so that the node finds where the step's text begins.
 
-A call's other values are still in that text, where a function that its statement runs can read them. PostgreSQL passes them as parameters.
+A call's other values [followed later](call-shows-variables-to-its-functions.md).
 
 **Cost.** A call of a function for each array.
 
