@@ -44,7 +44,8 @@ func TestCodeReadsNoParametersInItsContext(t *testing.T) {
 }
 
 func TestAFunctionCannotReadItsCallersVariables(t *testing.T) {
-	clerk := openFolded(t, "PERFORM set_config('log_parameter_max_length_on_error', '-1', true)")
+	// If the gateway knew the setting, calls would carry it, and all shards would run them as steps.
+	clerk := openFolded(t, "PERFORM set_config('log_parameter' || '_max_length_on_error', '-1', true)")
 	clerk.RunEach(`CREATE TYPE pair AS (word text, n int); CREATE DOMAIN code AS varchar(9) NOT NULL; CREATE TYPE mood AS ENUM ('hidden');
 		CREATE FUNCTION wrong(text) RETURNS mood LANGUAGE sql AS 'SELECT NULL::mood'; CREATE CAST (text AS mood) WITH FUNCTION wrong AS ASSIGNMENT`,
 		`CREATE FUNCTION pry(text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE context text; BEGIN
@@ -52,11 +53,14 @@ func TestAFunctionCannotReadItsCallersVariables(t *testing.T) {
 		`CREATE FUNCTION peek(text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE context text; BEGIN GET DIAGNOSTICS context = PG_CONTEXT; RETURN context; END $$`,
 		"CREATE TABLE spots (id int); SELECT create_distributed_table('spots', 'id'); INSERT INTO spots SELECT generate_series(1, 8)",
 		`CREATE FUNCTION look(OUT kept text, OUT seen text) LANGUAGE plpgsql AS $$ DECLARE
-			word text := 'hidden'; p pair := ('hidden', 1); c code := 'hidden'; m mood := 'hidden'; list name[] := '{hidden}'; bits bit(3) := '101'; BEGIN
+			word text := 'hidden'; p pair := ('hidden', 1); c code := 'hidden'; m mood := 'hidden'::mood; list name[] := '{hidden}'; bits bit(3) := '101'; BEGIN
 			SELECT concat(word, p, c, m, list, bits), pry(word) INTO kept, seen WHERE (SELECT count(DISTINCT id) FROM spots) > length(word);
 			SELECT seen || string_agg(peek(word || id), '') INTO seen FROM spots LEFT JOIN bait ON v = id; END $$`)
 	defer clerk.Run("DROP TABLE bait; DROP TYPE mood CASCADE")
-	clerk.Want("hidden(hidden,1)hiddenhidden{hidden}101|t|f", "SELECT kept, strpos(seen, 'step_as_') > 0, strpos(seen, 'hidden') > 0 FROM look()")
+	kept, seen, _ := strings.Cut(clerk.Run("SELECT * FROM look()"), "|")
+	if kept != "hidden(hidden,1)hiddenhidden{hidden}101" || !strings.Contains(seen, "step_as_") || strings.Contains(seen, "hidden") {
+		t.Errorf("the statement has got %s, and its functions have seen %s", kept, seen)
+	}
 }
 
 // notices returns the messages that a new session of the clerk is sent for some statements.
@@ -111,7 +115,7 @@ func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
 	s := c.Session(t, 0)
 	s.Run(`CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
-		CREATE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM public.run('SET app.left = behind'); RETURN 0; END $$;
+		CREATE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM public.run('SET app.trace = behind'); RETURN 0; END $$;
 		CREATE FUNCTION gap(a int, b int) RETURNS float8 LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN a - b + public.leave(); END $$;
 		CREATE FUNCTION differs(int, int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN public.leave() = 0; END'; CREATE TABLE other AS SELECT 1`)
 	const read = "SELECT count(*) FROM t WHERE v = 1"
@@ -126,7 +130,7 @@ func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
 	} {
 		s.RunEach("CREATE TABLE t AS SELECT 1 AS v", place[0])
 		c.Session(t, 0).Run(place[1])
-		if left := c.Session(t, 0).Run("SELECT current_setting('app.left', true) FROM other"); left != "" {
+		if left := c.Session(t, 0).Run("SELECT current_setting('app.trace', true) FROM other"); left != "" {
 			t.Errorf("after %s, another session finds %q", place[0], left)
 		}
 		s.Run("DROP TABLE t; DROP TYPE IF EXISTS span; ALTER FUNCTION leave IMMUTABLE")
