@@ -17,10 +17,13 @@ const failingWitness = `CREATE OR REPLACE FUNCTION saw(place text, v int) RETURN
 
 func TestAnImportRunsCodeOnlyAsItsOwner(t *testing.T) {
 	m, old, cluster := start(t, tenant, "SELECT create_distributed_table('t', 'k');")
-	old.Run("%s", witness.Code+"; "+fmt.Sprintf(witness.Table, "t", "")+`; ALTER TABLE t ADD PRIMARY KEY (k), FORCE ROW LEVEL SECURITY;
+	old.Run("%s", witness.Code+"; "+fmt.Sprintf(witness.Table, "t", "")+`; ALTER TABLE t ADD PRIMARY KEY (k);
+		CREATE TABLE forced (age age PRIMARY KEY); INSERT INTO forced VALUES (1); ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY young ON forced USING (age < 9); CREATE POLICY any_new ON forced FOR INSERT WITH CHECK (true);
 		CREATE MATERIALIZED VIEW m AS SELECT k, age FROM t; CREATE INDEX ON m (k) WHERE k > saw('predicate', 0);
 		RESET ROLE; CREATE SCHEMA lent; GRANT ALL ON SCHEMA lent TO tenant; SET ROLE tenant;
-		CREATE TABLE lent.child (id int GENERATED ALWAYS AS IDENTITY, k int REFERENCES t, size size, note text); INSERT INTO lent.child (k, size) VALUES (1, 'large'), (2, NULL);
+		CREATE TABLE lent.child (id int GENERATED ALWAYS AS IDENTITY, k int REFERENCES t, size size, note text);
+		ALTER TABLE lent.child REPLICA IDENTITY FULL; INSERT INTO lent.child (k, size) VALUES (1, 'large'), (2, NULL);
 		CREATE TRIGGER fired BEFORE INSERT OR DELETE ON lent.child FOR EACH ROW EXECUTE FUNCTION fired(); `+witness.Namesakes+"; "+failingWitness)
 	if _, err := testcluster.Dial(t, m.from).Try("SELECT count(*) FROM t"); testcluster.SQLState(err) != "P0001" {
 		t.Fatalf("the superuser's own query gave %v", err)
@@ -34,10 +37,11 @@ func TestAnImportRunsCodeOnlyAsItsOwner(t *testing.T) {
 	m.must("--switch")
 	m.must("--compare")
 
-	app.RunEach(changes, "DELETE FROM t WHERE k = 21", "TRUNCATE lent.child", "INSERT INTO lent.child (k, note) VALUES (3, '')", "COMMENT ON TABLE t IS NULL")
+	app.RunEach(changes, "DELETE FROM t WHERE k = 21", "TRUNCATE lent.child", "INSERT INTO lent.child (k, note) VALUES (3, '')", "INSERT INTO forced VALUES (10)", "COMMENT ON TABLE t IS NULL")
 	m.must("--back")
 	const rows = "SELECT md5(string_agg(concat(t), '' ORDER BY k)) FROM t; TABLE lent.child"
 	old.Want(app.Run(rows), rows)
+	old.Want("2", "SET ROLE NONE; SELECT count(*) FROM forced")
 	cluster.Want("20", "SET ROLE tenant; SELECT count(*) FROM m")
 }
 
@@ -46,16 +50,18 @@ func TestCodeCannotTakeTheImportsRights(t *testing.T) {
 		CREATE FUNCTION leave() RETURNS void LANGUAGE plpgsql AS $$BEGIN IF current_setting('session_replication_role') = 'replica' THEN RESET ROLE; END IF; END$$;
 		CREATE FUNCTION zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM public.leave(); RETURN 0; END'; CREATE STATISTICS folds ON (id + zero()) FROM t`, "")
 	m.fails("--check", "function zero may change a setting")
-	old.Run(`DROP STATISTICS folds; DROP FUNCTION zero; ALTER TABLE t ADD CONSTRAINT asks CHECK (query_to_xml('RESET ROLE', true, true, '') IS NULL) NOT VALID`)
+	old.Run(`DROP STATISTICS folds; DROP FUNCTION zero; ALTER TABLE t ADD CONSTRAINT asks CHECK (query_to_xml('RESET ROLE', true, true, '') IS NULL)`)
 	m.fails("--check", "a check of t may change a setting")
 	old.Run("REVOKE DELETE ON t FROM tenant")
 	m.fails("--check", "tenant may not read, fill and empty its own public.t")
 	m.must("--check", "--accept", "code")
 
-	// A trigger is off on the cluster. On the way back it can fire, and PostgreSQL itself must hold it.
-	old.Run(`ALTER TABLE t DROP CONSTRAINT asks; CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM public.leave(); RETURN NEW; END';
-		CREATE TRIGGER fired BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fired(); ALTER TABLE t ENABLE ALWAYS TRIGGER fired`)
+	// On the way back PostgreSQL itself must hold such code. Both sides get it after the switch, the old server past its fence.
+	old.Run("ALTER TABLE t DROP CONSTRAINT asks")
 	m.must("--switch")
+	const leaves = `SET ROLE tenant; CREATE FUNCTION zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM public.leave(); RETURN 0; END'; ALTER TABLE t ADD CHECK (id > zero())`
+	old.Run("RESET ROLE; SET session_replication_role = replica; SET application_name = 'sluice import'; " + leaves)
+	cluster.Run(leaves)
 	cluster.Run("INSERT INTO t VALUES (1)")
 	m.fails("--back", `cannot set parameter "role" within security-restricted operation`)
 	m.must("--back", "--accept", "code")

@@ -35,7 +35,8 @@ func (m move) gated(old testcluster.Session) (open func(), wait func() string) {
 }
 
 func TestAnInexactValueOfTheLastMomentIsAnObstacle(t *testing.T) {
-	m, old, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY, x xml); CREATE TABLE unkeyed (q tsquery[]); INSERT INTO t VALUES (1, '<a/>')", "")
+	m, old, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY, x xml); INSERT INTO t VALUES (1, '<a/>');
+		CREATE TABLE unkeyed (q tsquery[]); ALTER TABLE unkeyed REPLICA IDENTITY FULL`, "")
 	m.pause()
 	open, wait := m.gated(old)
 	old.Run(`UPDATE t SET x = '<?xml version="1.0"?><a/>'; INSERT INTO unkeyed VALUES (ARRAY['a & (b & c)'::tsquery])`)
