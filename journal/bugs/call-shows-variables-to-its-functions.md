@@ -10,6 +10,6 @@ Found by a model looking for siblings of [gathered rows in a step's text](step-t
 
 **Fix.** A call's values go the way of gathered rows, through `sluice.step_value`. PostgreSQL copies a parameter for each use, so each value joins the smallest of the eight, and a large one stays alone. A Bind for a call ends with `sluice.hush`.
 
-**Cost.** COST3
+**Cost.** Two calls of small functions for each variable of a step, and one for each Bind.
 
 **Tests.** `TestAFunctionCannotReadItsCallersVariables` in `test/calls`, and `TestALargeVariableIsCopiedOnlyForItself` in `internal/shard/callback`.
