@@ -69,6 +69,7 @@ func Gather(number int) (scatter func()) {
 	mu.Lock()
 	defer mu.Unlock()
 	nested = newNest(number, All.Count(), homeClaims(), seatClaims())
+	nested.hatch()
 	move(setOf(nested.cores))
 	return func() {
 		mu.Lock()

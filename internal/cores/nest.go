@@ -16,6 +16,9 @@ const (
 	content = 0.7
 	// maxFloors bounds how many nests have claims on one home. Any more start where their number says.
 	maxFloors = 64
+	// A nest roams for its first youngPeriods. A new primary has a backlog, and on its predecessor's machine it gets
+	// that one's home, where hundreds of backends take a second to exit. See journal/long-runs.md.
+	youngPeriods = 20
 )
 
 // nest is some of a machine's processors, which are numbered from zero.
@@ -28,8 +31,8 @@ type nest struct {
 	// floor is how many other nests had the home when this one took it. The claim is number floor*machine + home.
 	floor        int
 	homes, seats claims
-	calm         int
-	// roams says that it has all but the seats, since another nest has its home too.
+	calm, young  int
+	// roams says that it has all but the seats, since it is young or another nest has its home too.
 	roams bool
 }
 
@@ -68,6 +71,12 @@ func (n *nest) isBorrowed(core int) bool { return core != n.cores[0] && n.homes.
 // sharesHome reports whether the machine has more nests than homes, and this is one of those that have to share.
 func (n *nest) sharesHome() bool { return n.floor > 0 || n.homes.taken(n.machine+n.cores[0]) }
 
+// hatch makes the nest young.
+func (n *nest) hatch() {
+	n.young = youngPeriods
+	n.roam()
+}
+
 // roam leaves it to Linux to even out nests that would otherwise queue on one processor while others idle.
 func (n *nest) roam() {
 	n.cores, n.roams = n.cores[:1], true
@@ -85,7 +94,7 @@ func (n *nest) fit(idle []float64, used float64) {
 	} else if idle[n.cores[0]] < cramped {
 		n.moveHome(n.floor)
 	}
-	if n.sharesHome() {
+	if n.young = max(n.young-1, 0); n.young > 0 || n.sharesHome() {
 		n.roam()
 		return
 	}
