@@ -21,7 +21,7 @@ import (
 
 const (
 	defaultSharedBuffers = "128MB"
-	defaultMaxWALMB      = 1024
+	defaultMaxWALMB      = 1536
 	maxPrepared          = 1024
 	segmentMB            = wal.SegmentSize >> 20
 )
@@ -33,7 +33,7 @@ var tuned = map[string]string{
 	"random_page_cost":           "1.1",
 	"work_mem":                   "16MB",
 	"wal_buffers":                "8MB",
-	"checkpoint_timeout":         "15min",
+	"checkpoint_timeout":         fmt.Sprintf("%.0fs", chore.Spread(18*time.Minute).Seconds()),
 	"autovacuum_naptime":         fmt.Sprintf("%.0fs", chore.Spread(36*time.Second).Seconds()),
 	"wal_sender_timeout":         "10s",
 	"wal_receiver_timeout":       "10s",

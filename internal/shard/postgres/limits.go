@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"math"
 	"syscall"
 
 	"github.com/sluicedb/sluice/internal/shard/room"
@@ -12,7 +13,7 @@ import (
 func (s *Server) roomLimitsMB(others map[string]string) map[string]int {
 	disk, _ := s.Disk() // without a measure, the least limits apply
 	budget := room.Share(disk, s.walMB(), s.maxWALMB())
-	size := budget.WAL
+	size := staggered(budget.WAL, s.Shard)
 	// A restartpoint can begin only when its checkpoint has ended, by which time the primary's limit is used up. Without
 	// more spare segments the receiver would then make new ones, whose flushes take twice as long. See journal/background-work.md.
 	if others["primary_conninfo"] != "" && s.settings["max_wal_size"] == "" && s.settings["min_wal_size"] == "" {
@@ -27,6 +28,13 @@ func (s *Server) roomLimitsMB(others map[string]string) map[string]int {
 		delete(limits, name)
 	}
 	return limits
+}
+
+// staggered takes up to a third off a limit of the WAL. Shards that are written evenly would otherwise all checkpoint
+// at once, for ever, on machines that they share. Steps of the golden ratio spread any run of numbers. See journal/long-runs.md.
+func staggered(limitMB, shard int) int {
+	_, place := math.Modf(float64(shard) * math.Phi)
+	return limitMB - int(place*float64(limitMB/segmentMB)/3)*segmentMB
 }
 
 // walMB returns what the segments take now.

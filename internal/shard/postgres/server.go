@@ -78,6 +78,8 @@ type Options struct {
 	Dir string
 	// Name is what a named address must call this member.
 	Name string
+	// Shard is its shard's number.
+	Shard int
 	// Listen is the host:port for replication, and Encrypt says whether that needs TLS.
 	Listen  string
 	Encrypt bool
