@@ -98,7 +98,7 @@ func shardTuning(c *shard.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("shard", pflag.ContinueOnError)
 	flags.StringVar(&c.SharedBuffers, "shared-buffers", "", "PostgreSQL's shared_buffers, a `size` such as 4GB (default: the machine's members share a quarter of its memory)")
 	flags.BoolVar(&c.Unguarded, "no-page-guard", false, "do not check pages as PostgreSQL reads them; for storage with its own checksums")
-	flags.IntVar(&c.MaxWALMB, "max-wal-mb", 0, "PostgreSQL's max_wal_size in MiB, and the most WAL kept for an absent member (default 1024)")
+	flags.IntVar(&c.MaxWALMB, "max-wal-mb", 0, "the most WAL in MiB that is kept for an absent member, and the bound of PostgreSQL's max_wal_size (default 1536)")
 	flags.StringArrayVar(&c.Settings, "pg-setting", nil, "a further PostgreSQL setting, as `name=value`; may be repeated")
 	flags.StringArrayVar(&c.Extensions, "extension", nil, "allow CREATE EXTENSION of this `name`, which PostgreSQL does not trust; may be repeated")
 	flags.IntVar(&c.MaxBackends, "max-backends", 0, "the most PostgreSQL backends that serve clients on a shard (default 128)")

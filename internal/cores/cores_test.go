@@ -126,6 +126,22 @@ func TestNestsThatShareAHomeRoam(t *testing.T) {
 	}
 }
 
+// Its predecessor's backends are exiting on its home, so that its own work gets nowhere near enough to borrow another.
+func TestAYoungNestIsNotHeldToItsHome(t *testing.T) {
+	homes, seats := listedClaims{}, listedClaims{3: true}
+	newNest(1, 4, homes, seats)
+	newNest(2, 4, homes, seats)
+	n := newNest(0, 4, homes, seats)
+	for n.hatch(); n.young > 0; n.fit([]float64{0, 0.3, 0.3, 0.3}, 0.02) {
+		if len(n.cores) != 3 {
+			t.Fatalf("%d periods before it is grown, it has %v", n.young, n.cores)
+		}
+	}
+	if len(n.cores) != 1 {
+		t.Errorf("once it is grown, it has %v", n.cores)
+	}
+}
+
 func TestANestDoesNotSpreadOverAFullMachine(t *testing.T) {
 	n := newNest(0, 16, listedClaims{}, listedClaims{})
 	for period := range 200 {

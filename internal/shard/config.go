@@ -37,7 +37,7 @@ type Config struct {
 	// Unguarded spares PostgreSQL the check of each page that it reads. Only storage with checksums
 	// of its own can do without that. journal/page-guard.md has what it costs.
 	Unguarded bool
-	// MaxWALMB is PostgreSQL's max_wal_size in MiB, and also the most WAL that is
+	// MaxWALMB bounds PostgreSQL's max_wal_size in MiB, and is also the most WAL that is
 	// kept for a member that is away. The default is 1024.
 	MaxWALMB int
 	// Settings are further PostgreSQL settings, each "name=value". Those that
