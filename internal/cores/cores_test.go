@@ -164,9 +164,12 @@ func TestScatterGivesBackEveryProcessor(t *testing.T) {
 		})
 	}
 	scatter := Gather(1)
-	if want(place.Load()); place.Load().Count() != 1 {
-		t.Errorf("the nest began on %v", members(place.Load()))
+	if nested.young == 0 {
+		t.Error("the nest is not young")
 	}
+	home := setOf(nested.cores[:1])
+	move(home)
+	want(home)
 	scatter()
 	want(All)
 }
