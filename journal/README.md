@@ -27,6 +27,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [cores](cores.md) | Why does a node keep to as few cores as it can? |
 | | [seats](seats.md) | Why did a busy gateway wait for processors, and get slower with each thread? |
 | | [ten-minutes](ten-minutes.md) | Why did ten minutes with two kills miss the p99, with cores idle? |
+| | [long-runs](long-runs.md) | What makes the stalls of a run of ten minutes? |
 | | [queues](queues.md) | Who should go first when a checkout waits in dozens of queues, and a browse in two? |
 | | [patience](patience.md) | Whose time can be spent on larger batches, and whose must be saved? |
 | | [huge-pages](huge-pages.md) | Can the shared buffers have huge pages that nobody has reserved? |

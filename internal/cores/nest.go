@@ -17,7 +17,7 @@ const (
 	// maxFloors bounds how many nests have claims on one home. Any more start where their number says.
 	maxFloors = 64
 	// A nest roams for its first youngPeriods. A new primary has a backlog, and on its predecessor's machine it gets
-	// that one's home, where hundreds of backends take a second to exit. See journal/long-runs.md.
+	// that one's home, where the backends take a second to exit. See journal/long-runs.md.
 	youngPeriods = 20
 )
 
