@@ -58,7 +58,9 @@ func (c *Core) signs(b *Branch, job *Job) bool {
 	if examinable && slices.ContainsFunc(job.Statements, mayNest) {
 		c.signUntil = c.now + signingSpan
 	}
-	forOthers := c.now < c.signUntil && s.Mode != shardwire.Bare && !b.Request.Flags.Has(shardwire.Postponed)
+	// A signature takes a snapshot and an xid, which a branch that has put its snapshot off, or that holds session locks, must do without.
+	committed := (s.Mode == shardwire.Latest || s.Mode == shardwire.Given) && !b.Request.Flags.Has(shardwire.Postponed|shardwire.SessionLocks)
+	forOthers := committed && c.now < c.signUntil
 	return (examinable || forOthers) && (t.nests || t.savepoints > 0) && !t.readOnly
 }
 
