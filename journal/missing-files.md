@@ -37,7 +37,7 @@ A member that gets no `inotify` instance once ran on with a warning. It now does
 ## What is left
 
 - The kernel queues the notice a few instructions after the name has gone. The remover would have to be paused just there for a whole statement.
-- An `open` that the disk fails, with no removal. The node looks at the clients' files every second, which keeps their names in the kernel's cache.
+- An `open` that the disk fails, with no removal. [Handlers now pass that error on](bugs/handler-catches-failed-open.md), unless `EXECUTE` has built them. The node looks at the clients' files every second, which keeps their names in the kernel's cache.
 - A node dies between the removal and its verdict, the file is back when it restarts, and its WAL is needed or wins. Replay brings back a file that is younger than the last checkpoint, and a loss of power may take such a file with no fault of the disk. Condemning for that would turn each loss of power into a lost disk.
 - The files of temporary tables and sorts. PostgreSQL removes them with no record, they are in no catalog that another session sees, and a notice does not say who removed. By the time of a verdict their transaction may have ended, and then its own removal looks the same. A marker file that only PostgreSQL would remove with them has that race too.
 - Shards of one have no better copy, so they serve what they can. `--no-page-guard` asks for PostgreSQL's own behaviour.

@@ -26,7 +26,6 @@ func isPolymorphic(oid uint32) bool { return slices.Contains(polymorphic, oid) }
 // guards returns the guards that the code's body needs.
 func (t typing) guards() *routine.Guards {
 	g := t.code.NewGuards()
-	g.Handlers()
 	for _, f := range t.code.Flows {
 		switch f.Kind {
 		case routine.Into, routine.Loop:
@@ -39,6 +38,7 @@ func (t typing) guards() *routine.Guards {
 		g.Documents(t.timeFields)
 		g.XMLTables(t.holdsTime)
 	}
+	g.Handlers()
 	return g
 }
 

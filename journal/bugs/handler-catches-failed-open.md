@@ -1,4 +1,4 @@
-# A handler goes on after the disk has failed an open (not fixed)
+# A handler went on after the disk had failed an open
 
 **Found by** a model that followed leads from a reading of the code.
 
@@ -6,6 +6,12 @@
 
 **Cause.** The guard sees reads, and `inotify` removals. An error that is caught reaches neither the node nor the log.
 
-**Why it is open.** Neither proposal was built, since neither can see this fault. If the node opens the file too, before or after the backend, its own call may succeed, as it does in the script. The guard would have to make the call itself and hand the descriptor over, and [stopping opens](../missing-files.md) can hang the postmaster. What would do is a hook in PostgreSQL that sees each error, and Sluice loads no library of its own.
+**What would not do.** If the node opens the file too, its own call may succeed. The guard would have to make the call itself, and [stopping opens](../missing-files.md) can hang the postmaster. The bug stayed open for a while, since a hook for errors seemed to need a library in PostgreSQL.
 
-**Tests.** None, since the project's tests cannot fail an `open` in a process that is running.
+**Fix.** Shards already keep bodies with checks in them. Each handler that covers such an error now begins with one more, which raises the error again if its code and text are those of a fault in the data's files. It then reaches the node with its origin, which no code can forge, and the primary hands over. That also covers failed writes, the commit log, and members without the guard.
+
+**Cost.** One expression for each error that is caught: 50,000 of them took 0.17 and 0.21 s, for 0.19 and 0.20 s before. Such bodies show the check in `prosrc`. A loop that salvages a damaged table in a shard of one can no longer skip what it cannot open.
+
+**What is left** (`built-handler-catches-failed-open`). A `DO` block inside the text of an `EXECUTE`, and other languages than PL/pgSQL, get no check. They keep the protection of the guard and of `inotify`.
+
+**Tests.** `TestNoHandlerCatchesAFailedOpen` and `TestOnlyHandlersThatCoverAFaultOfTheDiskPassItOn`.

@@ -176,3 +176,22 @@ func TestFileThatGoesFromAStandby(t *testing.T) {
 		})
 	}
 }
+
+// Nothing watches the files of a shard of one, so the handler meets the error that a failing disk would give.
+func TestNoHandlerCatchesAFailedOpen(t *testing.T) {
+	s := newScene(t, testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1}))
+	s.Run("CREATE TABLE things AS SELECT 1 k; " + tryCount)
+	s.Run(`CREATE FUNCTION nested() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN try_count();
+		EXCEPTION WHEN no_data_found THEN RETURN -2; WHEN system_error THEN RETURN -3; END$$`)
+	s.Run("DO $$BEGIN RAISE io_error; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (nested()); END$$")
+	s.directly().Run("CHECKPOINT")
+	file := s.fileOf("things")
+	s.must(s.cluster.Kill(s.victim.Name))
+	s.cluster.Heal(t)
+	s.must(os.Remove(file))
+	s.Run("SET sluice.retry_timeout = 0")
+	s.Fails("40001", storeCount, "INSERT INTO answers VALUES (nested())",
+		"DO $$BEGIN PERFORM FROM things; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (-4); END$$")
+	s.Run("SET sluice.retry_timeout = '1min'")
+	s.Want("1", "SELECT n FROM answers")
+}

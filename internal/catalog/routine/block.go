@@ -208,7 +208,6 @@ func (b block) statement(kind string, s node) (read []string) {
 		b.Notices = b.Notices || number(s["elog_level"]) < errorLevel
 		return nil
 	case "condition":
-		b.catchesAssertions = b.catchesAssertions || slices.Contains([]string{"assert_failure", "plpgsql_error", "P0004", "P0000"}, text(s["condname"]))
 		b.Catches = true
 		b.CatchesDuplicates = b.CatchesDuplicates || catches(s["condname"], "unique_violation", "23505", "exclusion_violation", "23P01")
 		b.CatchesOrphans = b.CatchesOrphans || catches(s["condname"], "foreign_key_violation", "23503", "restrict_violation", "23001")

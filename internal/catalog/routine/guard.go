@@ -17,6 +17,8 @@ import (
 type Guards struct {
 	code  *Code
 	edits []edit
+	// inHandlers counts those of Handlers.
+	inHandlers int
 }
 
 type edit struct {
@@ -40,8 +42,8 @@ func Unguarded(body string) string {
 // NewGuards starts on the code's body.
 func (c *Code) NewGuards() *Guards { return &Guards{code: c} }
 
-// Any reports whether there is a guard.
-func (g *Guards) Any() bool { return g.edits != nil }
+// Any reports whether there is a guard that may need the clock.
+func (g *Guards) Any() bool { return len(g.edits) > g.inHandlers }
 
 // Body returns the body with its guards. Each line keeps its number.
 func (g *Guards) Body() string {

@@ -42,3 +42,21 @@ func TestFlowsAreFoundAndGuardsComeOffAgain(t *testing.T) {
 		t.Errorf("the guards do not keep the text and its lines:\n%s", guarded)
 	}
 }
+
+func TestOnlyHandlersThatCoverAFaultOfTheDiskPassItOn(t *testing.T) {
+	for body, want := range map[string]int{
+		"BEGIN EXCEPTION WHEN OTHERS THEN END":                                                                                 1,
+		"BEGIN EXCEPTION WHEN unique_violation THEN NULL; END":                                                                 0,
+		"BEGIN EXCEPTION WHEN unique_violation THEN WHEN no_data_found OR SQLSTATE '58030' THEN WHEN others THEN END":          2,
+		"BEGIN EXCEPTION WHEN io_error THEN BEGIN EXCEPTION WHEN no_data_found THEN NULL; WHEN OTHERS THEN END; END":           2,
+		"BEGIN PERFORM CASE WHEN a OR others THEN 1 WHEN others THEN 2 END FROM t; EXCEPTION WHEN no_data_found THEN END":      0,
+		"DECLARE others bool; BEGIN CASE WHEN true THEN NULL; WHEN others THEN NULL; END CASE; EXCEPTION WHEN OTHERS THEN END": 1,
+	} {
+		guards := Function(Header{}, "plpgsql", body, "").NewGuards()
+		guards.Handlers()
+		guarded := guards.Body()
+		if why := Function(Header{}, "plpgsql", guarded, "").Dynamic; why != "" || guards.Any() || strings.Count(guarded, "RAISE") != want {
+			t.Errorf("want %d guards %s in\n%s", want, why, guarded)
+		}
+	}
+}

@@ -80,8 +80,6 @@ type Code struct {
 	header Header
 	// body is the text that was read.
 	body, language string
-	// catchesAssertions says that it has a handler for assert_failure.
-	catchesAssertions bool
 	// garbled says that the parsers did not take all of it.
 	garbled bool
 	// passed are the fields among the arguments of CALL.
