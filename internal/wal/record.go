@@ -30,8 +30,10 @@ type Block struct {
 	// ImageSize is what the image takes in the log.
 	ImageSize int
 
-	dataSize   int
-	compressed bool
+	dataSize int
+	// packed is the image if it has a compression.
+	compression uint8
+	packed      []byte
 }
 
 // Record is a verified record.
@@ -115,8 +117,12 @@ func (r *Record) decode(start, end LSN, kept []byte) {
 	}
 	for i := range r.Blocks {
 		b := &r.Blocks[i]
-		if b.ImageSize > 0 && !b.compressed && b.ImageSize <= len(f) {
+		switch {
+		case b.ImageSize == 0 || b.ImageSize > len(f):
+		case b.compression == 0:
 			b.Image = f[:b.ImageSize]
+		default:
+			b.packed = f[:b.ImageSize]
 		}
 		f = f[min(b.ImageSize+b.dataSize, len(f)):]
 	}
@@ -127,15 +133,15 @@ func (r *Record) decode(start, end LSN, kept []byte) {
 
 func (f *fields) block(id uint8, last Relation) Block {
 	const forkMask, hasImage, willInit, sameRelation = 0x0f, 0x10, 0x40, 0x80
-	const hasHole, applies, compressed = 0x01, 0x02, 0x1c
+	const hasHole, applies = 0x01, 0x02
 	flags := f.byte()
 	b := Block{Relation: last, ID: id, Fork: flags & forkMask, Anew: flags&willInit != 0, dataSize: f.short()}
 	if flags&hasImage != 0 {
 		b.ImageSize = f.short()
 		f.short() // where the hole is
 		info := f.byte()
-		b.Restored, b.Holed, b.compressed = info&applies != 0, info&hasHole != 0, info&compressed != 0
-		if b.Holed && b.compressed {
+		b.Restored, b.Holed, b.compression = info&applies != 0, info&hasHole != 0, info&(byPGLZ|byLZ4|byZstd)
+		if b.Holed && b.compression != 0 {
 			f.short() // its length
 		}
 	}

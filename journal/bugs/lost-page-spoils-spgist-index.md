@@ -1,4 +1,4 @@
-# Zeroed pages of an SP-GiST build spoil the index (not fixed)
+# Zeroed pages of an SP-GiST build spoiled the index
 
 **Found by** a model that followed leads from a reading of the code.
 
@@ -6,6 +6,17 @@
 
 **Cause.** A page of zeros in a GIN or GiST build is damage. SP-GiST adds pages that it never writes, and reads them again later, so zeros prove nothing there.
 
-**Why it is open.** No fix was built. The guard sees no writes, so it cannot tell the two kinds of zeros apart. Counting the index's entries before the commit needs a scan of the whole index for any operator class, beside a second run of the predicate over the table. Stopping the writes of a backend that builds would do, but a seccomp filter cannot tell those from other writes, at 12 to 27 µs for each.
+**Fix.** The build ends by logging every page that is not zeros, and the primary reads that WAL before it leaves. It now collects the links in the inner pages' images. A linked page without an image was lost, so the member is condemned before any standby has the commit.
 
-**Tests.** `TestPagesThatAreZeroedDuringAnSPGiSTBuild` is expected to fail.
+| Considered | Why not |
+| --- | --- |
+| Count the index's entries before the commit | It takes a scan of the index for any operator class, and a second run of the predicate. |
+| Stop the writes of a backend that builds | A seccomp filter cannot tell them from other writes, at 12 to 27 µs each. |
+| Judge only at the commit | A concurrent build has no transaction id yet. So a batch of under 32 images also counts as the end. |
+| Leave out compressed images | The manual recommends `wal_compression`. Only the first image of other builds is expanded. |
+
+**Cost.** The primary's node expands each image of an SP-GiST build once, and keeps two bits for each page until the build ends.
+
+**What is left** is part of `unlogged-pages-are-lost`: a page that is outdated, or that the build takes for a new one after it was zeroed, and a concurrent build whose images fill their last batch exactly.
+
+**Tests.** `TestSPGiSTBuildThatHasLostPagesReachesNoStandby`, with each compression.

@@ -61,22 +61,3 @@ func TestFileThatIsCutBeforeItsRecordIsFlushed(t *testing.T) {
 	}
 	testcluster.KnownBug(t, "unlogged-pages-are-lost", shown)
 }
-
-// The build waits at its last row, which it leaves out, while all its pages are on the disk.
-func TestPagesThatAreZeroedDuringAnSPGiSTBuild(t *testing.T) {
-	s := newScene(t, testcluster.Start(t, oneShard))
-	holder, builder := s.directly(), s.directly()
-	holder.Run(`CREATE TABLE public.t AS SELECT generate_series(0, 20000) v; CREATE FUNCTION public.waits(v int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE
-		AS 'BEGIN IF v = 20000 THEN PERFORM pg_advisory_xact_lock(1); END IF; RETURN v < 20000; END'`)
-	holder.Run("SELECT pg_advisory_lock(1)")
-	built := builder.Start("CREATE INDEX ON public.t USING spgist (point(v, v)) WHERE public.waits(v)")
-	holder.Await("1", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
-	file := s.path(holder.Run("SELECT format('base/%%s/%%s', database, relation) FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND pid = %d", builder.PgConn().PID()))
-	holder.Run("CREATE TABLE public.filler (pad text); INSERT INTO public.filler SELECT repeat('x', 1900) FROM generate_series(1, 8000)")
-	content := s.read(file)
-	clear(content[len(content)/pageSize/2*pageSize:])
-	s.must(overwrite(file, content))
-	holder.Run("SELECT pg_advisory_unlock(1)")
-	_, err := built()
-	testcluster.KnownBug(t, "lost-page-spoils-spgist-index", err == nil)
-}

@@ -15,6 +15,8 @@ type inFlight struct {
 	creating map[uint32]multiXact
 	// building has, by transaction, how far the pages reach that it logs before it writes them.
 	building map[uint32]map[File]int
+	// links has the SP-GiST indexes whose builds are being logged.
+	links map[File]*links
 	// writing has the transactions and subtransactions that have changed rows and not ended. Their
 	// records do not say which of the two they are, so NoteParents sorts them into parents and children.
 	writing, parents, children wal.Xids
@@ -25,7 +27,7 @@ type inFlight struct {
 func newInFlight() inFlight {
 	return inFlight{
 		ending: wal.Xids{}, endingChildren: wal.Xids{}, writing: wal.Xids{}, parents: wal.Xids{}, children: wal.Xids{},
-		foreseen: wal.Xids{}, creating: map[uint32]multiXact{}, building: map[uint32]map[File]int{},
+		foreseen: wal.Xids{}, creating: map[uint32]multiXact{}, building: map[uint32]map[File]int{}, links: map[File]*links{},
 	}
 }
 

@@ -64,7 +64,6 @@ func (s *Set) waive(k kind, entry uint32) {
 	file, first := k.locate(entry / k.entries())
 	if t, bit := s.tables[file], int(entry%k.entries()); t != nil {
 		s.put(t, first+pageWords+bit/64, t.word(first+pageWords+bit/64)&^(1<<(bit%64)))
-		delete(t.recent, first/k.stride())
 		if k != commitLog && bit < sealedEntries(t.word(first+1)) {
 			s.put(t, first+1, 0)
 		}
@@ -76,7 +75,7 @@ func (s *Set) noteEntries(r *wal.Record, replayed bool) {
 	if m, ok := s.creating[r.Xid]; ok {
 		m.eachEntry(func(k kind, entry uint32, value uint64) {
 			require(k, entry)
-			s.noteValue(k, entry, value)
+			s.countValue(k, entry, value, true)
 		})
 		delete(s.creating, r.Xid)
 	}
@@ -120,7 +119,10 @@ func (s *Set) noteChildren(r *wal.Record) {
 
 func (s *Set) foreseeEntries(r *wal.Record) {
 	if m, ok := createdBy(r); ok {
-		m.eachEntry(func(k kind, entry uint32, _ uint64) { s.waive(k, entry) })
+		m.eachEntry(func(k kind, entry uint32, value uint64) {
+			s.waive(k, entry)
+			s.countValue(k, entry, value, false)
+		})
 	} else if r.Commits() {
 		r.Ending(s.Version).EachXid(func(xid uint32) {
 			s.waive(commitLog, xid)
@@ -163,7 +165,7 @@ func (s *Set) zero(k kind, page uint32, at wal.LSN) {
 	file, first := k.locate(page)
 	t := s.table(file)
 	s.put(t, first, uint64(at))
-	delete(t.recent, first/k.stride())
+	s.forgetRecent(t, int(page%logPages))
 	for i := 1; i < k.stride(); i++ {
 		s.put(t, first+i, 0)
 	}

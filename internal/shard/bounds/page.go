@@ -116,7 +116,7 @@ const normalPointer = 1
 func (p Page) hasPointer(wanted func(state, offset int) bool) bool {
 	const size = 4
 	isLittleEndian := order.Uint16([]byte{1, 0}) == 1
-	for at := headerSize; isLittleEndian && at+size <= min(p.field(lowerAt), PageSize); at += size {
+	for at := headerSize; isLittleEndian && at+size <= min(p.field(lowerAt), len(p)); at += size {
 		if pointer := int(order.Uint32(p[at:])); wanted(pointer>>15&3, pointer&0x7fff) {
 			return true
 		}

@@ -188,7 +188,7 @@ func (s *Set) noteLength(r *wal.Record, t *table, pages int, grade bound, replay
 
 // noteBuilt takes the end of a transaction. Unless that has failed, it has written all the pages that it has logged.
 func (s *Set) noteBuilt(r *wal.Record) {
-	built := func(xid uint32) {
+	s.eachEnded(r, len(s.building), func(xid uint32) {
 		for key, pages := range s.building[xid] {
 			t := s.tables[key]
 			if t == nil {
@@ -199,13 +199,17 @@ func (s *Set) noteBuilt(r *wal.Record) {
 			}
 		}
 		delete(s.building, xid)
-	}
+	})
+}
+
+// eachEnded visits the transactions that a record prepares or ends, unless none is awaited.
+func (s *Set) eachEnded(r *wal.Record, awaited int, visit func(xid uint32)) {
 	switch {
-	case len(s.building) == 0:
+	case awaited == 0:
 	case r.Prepares():
-		wal.EachPrepared(r.Data, built)
+		wal.EachPrepared(r.Data, visit)
 	case r.Commits() || r.Aborts():
-		r.Ending(s.Version).EachXid(built)
+		r.Ending(s.Version).EachXid(visit)
 	}
 }
 
@@ -333,7 +337,7 @@ func (s *Set) JudgeRecord(r *wal.Record) *Loss {
 			return lost(b.Relation, b.Number)
 		}
 	}
-	return nil
+	return s.judgeLinks(r)
 }
 
 // showsOlderImage keeps to tables, sequences and B-trees. Other indexes log images of copies, with other pages' positions.

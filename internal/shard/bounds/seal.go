@@ -57,4 +57,7 @@ func (s *Set) seal(f File, page int, content []byte, next uint32) {
 		}
 	}
 	s.put(t, first+1, max(t.word(first+1), f.kind.sealOf(content, entries)))
+	if entries == int(f.kind.entries()) {
+		s.forgetRecent(t, page)
+	}
 }

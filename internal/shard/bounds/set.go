@@ -36,8 +36,6 @@ type table struct {
 	// unbuilt is that of IsUnbuilt, and grown the most pages that the relation has had meanwhile. Neither is saved.
 	unbuilt bool
 	grown   int
-	// recent is by page, in a log of multixacts.
-	recent map[int]*recent
 }
 
 func (t *table) markBuilt() { t.unbuilt, t.grown = false, 0 }
@@ -179,6 +177,7 @@ func (s *Set) Gone(f File, redo wal.LSN) {
 func (s *Set) cut(key File, kept int, at wal.LSN) {
 	t := s.table(key)
 	t.cut = max(t.cut, at)
+	delete(s.links, key)
 	t.markBuilt()
 	s.truncate(t, kept)
 }

@@ -436,12 +436,24 @@ func TestFlippedBitInARecentMultiXactIsFound(t *testing.T) {
 	a.sql("CREATE TABLE t AS SELECT 1 v")
 	a.sql("BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; UPDATE t SET v = 2; COMMIT")
 	a.sql("CHECKPOINT") // which writes the pages; the scrub waits for one more
+	a.expectFlipsFound()
+	// Replay makes another entry on the same pages.
+	a.sql("BEGIN; SELECT FROM t FOR KEY SHARE; SAVEPOINT s; UPDATE t SET v = 3; COMMIT")
+	check(a.search.tracker.Save())
+	a = a.restartNode()
+	_, err := a.start(a.ctx, nil)
+	check(err)
+	a.expectFlipsFound()
+}
+
+func (m *member) expectFlipsFound() {
+	m.t.Helper()
 	for log, bit := range map[string]int{offsetsDir: 4*8 + 1, membersDir: 2*8 + 2} {
-		content := must(a.root.ReadFile(dataDir + "/" + log + "/0000"))[:pageSize]
-		check(a.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content))
+		content := must(m.root.ReadFile(dataDir + "/" + log + "/0000"))[:pageSize]
+		check(m.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content))
 		content[bit/8] ^= 1 << (bit % 8)
-		if err := a.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content); err == nil || !strings.Contains(err.Error(), "wrong entry") {
-			t.Errorf("a read of %s gave %v", log, err)
+		if err := m.search.tracker.JudgeRead(log+"/0000", 0, pageSize, content); err == nil || !strings.Contains(err.Error(), "wrong entry") {
+			m.t.Errorf("a read of %s gave %v", log, err)
 		}
 	}
 }

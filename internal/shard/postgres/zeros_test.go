@@ -1,7 +1,12 @@
 package postgres
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -61,6 +66,34 @@ func TestBuildLogsNoIndexThatHasLostPages(t *testing.T) {
 				check(errors.Join(err, a.Vouch(a.ctx)))
 			}
 		})
+	}
+}
+
+// Its build may read zeros rightly, so only the links between its logged pages can tell.
+func TestSPGiSTBuildThatHasLostPagesReachesNoStandby(t *testing.T) {
+	programs := must(os.ReadFile(filepath.Join(options(t).Install.Bin, "postgres")))
+	for method, sign := range map[string]string{"off": "", "pglz": "", "lz4": "LZ4_compress", "zstd": "ZSTD_compress"} {
+		for _, harms := range []bool{false, true} {
+			if !bytes.Contains(programs, []byte(sign)) {
+				continue
+			}
+			t.Run(fmt.Sprint(method, " ", harms), func(t *testing.T) {
+				t.Parallel()
+				a := primaryWith(t, smallOptions(t, "wal_compression="+method))
+				file, _ := a.buildWith("spgist (point(v, v))", func(file string) {
+					if pages := must(a.root.Stat(file)).Size() / pageSize; harms {
+						a.overwrite(file, pages/2, make([]byte, 5*pageSize))
+					}
+				})
+				if !harms {
+					a.sql("CREATE INDEX CONCURRENTLY ON t USING spgist ((nullif(v % 9000, 7) || repeat('x', v % 50)))")
+				}
+				err := a.search.tracker.Inspect(math.MaxInt64, math.MaxInt64)
+				if isBlamed := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), strings.TrimPrefix(file, dataDir+"/")); harms && !isBlamed || !harms && err != nil {
+					t.Errorf("the log's inspection gave %v", err)
+				}
+			})
+		}
 	}
 }
 
