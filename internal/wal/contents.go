@@ -59,6 +59,19 @@ func (r *Record) Running() (list Running, ok bool) {
 	return list, true
 }
 
+// EachLock visits the exclusive locks on relations that a record has standbys take. One too long to be kept has none.
+func (r *Record) EachLock(visit func(xid, relation uint32)) {
+	const locks = 0x00
+	if r.Manager != StandbyManager || r.Info != locks {
+		return
+	}
+	w := Words(r.Data)
+	for w.Skip(1); len(w) > 0; {
+		xid, _ := w.Next(), w.Next()
+		visit(xid, w.Next())
+	}
+}
+
 // transactionOperation masks the Info of the TransactionManager's records.
 const transactionOperation = 0x70
 

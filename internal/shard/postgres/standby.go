@@ -12,12 +12,8 @@ import (
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
-const (
-	// cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.
-	cleanStop = 10 * time.Minute
-	// loginPatience is how long an election waits for a standby's answer, before it does without.
-	loginPatience = 2 * time.Second
-)
+// cleanStop is how long a standby may take to shut down when something depends on its doing so cleanly.
+const cleanStop = 10 * time.Minute
 
 // Fence leaves PostgreSQL running as a standby that receives nothing and has
 // replayed all the WAL it holds, and returns its position. Without data, it
@@ -271,11 +267,14 @@ func (s *Server) position(ctx context.Context) (wal.Position, error) {
 	if err != nil {
 		return wal.Position{}, err
 	}
-	// A standby takes no connections while its log ends within a transaction that had over 64 subtransactions
-	// at the last checkpoint. And a login waits until the promotion if the log ends while a catalog is locked.
+	// A standby takes no connections while its log ends within a transaction that had over 64 subtransactions at the last checkpoint.
 	if state.readable {
-		login, cancel := context.WithTimeout(watched, loginPatience)
+		login, cancel := context.WithCancel(watched)
 		defer cancel()
+		go func(files *search) {
+			files.awaitBarred(login)
+			cancel()
+		}(s.search)
 		if at, err := s.askPosition(login); err == nil || watched.Err() != nil || login.Err() == nil {
 			return at, err
 		}
