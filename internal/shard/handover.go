@@ -17,9 +17,7 @@ const (
 	followTime = 30 * time.Second
 	// replayTime is how far behind the member that is to take over may be.
 	replayTime = 5 * time.Second
-	// exportPatience is how long a switch that no operator asked for waits for long transactions, which it would end.
-	exportPatience = 30 * time.Second
-	// longTransaction is the age from which a transaction is worth that wait.
+	// longTransaction is the age from which a transaction is worth waiting for, before a switch ends it.
 	longTransaction = time.Second
 )
 
@@ -95,22 +93,22 @@ func (n *node) awaitReplay(ctx context.Context, member int) error {
 	return n.postgres.AwaitReplay(ctx, member)
 }
 
-// awaitLongTransactions returns when none is open, or patience has run out. One that
+// awaitLongTransactions returns when none is open, or else false once patience has run out. One that
 // holds no backend here counts too, since a new primary could not give it its snapshot.
-func (n *node) awaitLongTransactions(ctx context.Context, patience time.Duration) {
+func (n *node) awaitLongTransactions(ctx context.Context, patience time.Duration) (ended bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		earlier, err := n.service.Oracle().Tick(ctx)
 		if err != nil || !rest(ctx, longTransaction) {
-			return
+			return false
 		}
 		oldest, _ := n.service.Oracle().Horizon(ctx) // it fails only when ctx ends
 		if oldest.Less(earlier) {
 			continue
 		}
 		if open, _ := n.postgres.HasTransactionOlderThan(ctx, longTransaction); !open {
-			return
+			return ctx.Err() == nil
 		}
 	}
 }

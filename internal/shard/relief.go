@@ -44,7 +44,7 @@ func (n *node) relieve(ctx context.Context, relief *placement.Relief) {
 	}
 	spare := func(site placement.Site) bool { return weak[site] }
 	n.survey(ctx, layout, spare)
-	n.makeMoves(ctx, methodRelieve, moves, addrs)
+	n.makeMoves(ctx, methodRelieve, moveOrder{Patience: slowPatience, Insists: true}, moves, addrs)
 	*relief = placement.Relief{} // the earlier surveys are out of date
 	relief.Survey(n.survey(ctx, n.topology.Current(), spare))
 }
@@ -101,8 +101,8 @@ func (n *node) answerUsage(_ context.Context, q usageQuestion) (placement.Usage,
 	return n.meter.Read(n.service.Transactions())
 }
 
-func (n *node) answerRelieve(ctx context.Context, to int) (none struct{}, _ error) {
-	return none, n.moveTo(ctx, to, slowPatience, func() error {
+func (n *node) answerRelieve(ctx context.Context, order moveOrder) (none struct{}, _ error) {
+	return none, n.moveTo(ctx, order, func() error {
 		writes, err := n.postgres.HasWriterOlderThan(ctx, longWrite)
 		if writes {
 			return errors.New("a long transaction is writing")

@@ -40,6 +40,7 @@ func (n *node) spread(ctx context.Context) {
 	var even int64
 	// unevenSince is zero while the spread is even, or this member does not plan.
 	var unevenSince time.Duration
+	var patience placement.Patience
 	var relief placement.Relief
 	var surveyedAt time.Duration
 	for rest(ctx, spreadInterval) {
@@ -60,14 +61,16 @@ func (n *node) spread(ctx context.Context) {
 			even = layout.Revision
 		}
 		if relief.Restrict(shards); layout.Revision == even || placement.Even(shards) {
-			unevenSince = 0
+			unevenSince, patience = 0, placement.Patience{}
 			continue
 		}
 		unevenSince = cmp.Or(unevenSince, alarm.Now())
 		n.askSuccessors(ctx, shards, addrs)
 		// Moves that only make do without some member would be undone when that is back.
-		if moves := placement.Plan(shards); placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience {
-			n.makeMoves(ctx, methodMove, placement.FirstRound(shards, moves), addrs)
+		if moves := placement.Plan(shards); len(moves) > 0 && (placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience) {
+			var order moveOrder
+			order.Patience, order.Insists = patience.Round(alarm.Now())
+			n.makeMoves(ctx, methodMove, order, placement.FirstRound(shards, moves), addrs)
 		}
 	}
 }
@@ -108,12 +111,19 @@ func (n *node) askSuccessors(ctx context.Context, shards []placement.Shard, addr
 	asking.Wait()
 }
 
-// makeMoves returns when all have ended.
-func (n *node) makeMoves(ctx context.Context, method string, moves []placement.Move, addrs []string) {
+// moveOrder asks a primary to hand over once no long transaction is open. If one outlasts the Patience, it stays unless the order Insists.
+type moveOrder struct {
+	To       int
+	Patience time.Duration
+	Insists  bool
+}
+
+// makeMoves gives each the same order but for its To, and returns when all have ended.
+func (n *node) makeMoves(ctx context.Context, method string, order moveOrder, moves []placement.Move, addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, switchTime)
 	defer cancel()
 	makeMove := func(move placement.Move) {
-		if err := n.dialer.Call(ctx, addrs[move.Shard], method, move.To, &struct{}{}); err != nil {
+		if err := n.dialer.Call(ctx, addrs[move.Shard], method, moveOrder{move.To, order.Patience, order.Insists}, &struct{}{}); err != nil {
 			slog.Info("a primary was not moved", "addr", addrs[move.Shard], "error", err)
 		}
 	}
@@ -150,12 +160,13 @@ func (n *node) answerSuccessors(ctx context.Context, _ struct{}) (able []int, _ 
 	return able, nil
 }
 
-func (n *node) answerMove(ctx context.Context, to int) (none struct{}, _ error) {
-	return none, n.moveTo(ctx, to, exportPatience, func() error { return nil })
+func (n *node) answerMove(ctx context.Context, order moveOrder) (none struct{}, _ error) {
+	return none, n.moveTo(ctx, order, func() error { return nil })
 }
 
 // moveTo waits for long transactions and hands over to a standby, unless there is an objection at the last moment.
-func (n *node) moveTo(ctx context.Context, to int, patience time.Duration, objection func() error) error {
+func (n *node) moveTo(ctx context.Context, order moveOrder, objection func() error) error {
+	to := order.To
 	if !n.canYield(to) {
 		return errors.New("the member cannot take over")
 	}
@@ -163,7 +174,9 @@ func (n *node) moveTo(ctx context.Context, to int, patience time.Duration, objec
 	if err := n.postgres.Checkpoint(ctx); err != nil {
 		return err
 	}
-	n.awaitLongTransactions(ctx, patience)
+	if !n.awaitLongTransactions(ctx, order.Patience) && !order.Insists {
+		return errors.New("a long transaction is open")
+	}
 	if err := objection(); err != nil {
 		return err
 	}

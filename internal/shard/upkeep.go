@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/placement"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
@@ -133,12 +134,12 @@ func (n *node) restartPostgres(ctx context.Context, status election.Status, reas
 	overdue := alarm.Now() > n.upkeep.restartWanted+restartPatience
 	switch {
 	case status.Serving && n.size == 1:
-		n.awaitLongTransactions(ctx, exportPatience)
+		n.awaitLongTransactions(ctx, placement.ExportPatience)
 		_ = n.postgres.Checkpoint(ctx) // it only shortens the restart
 		n.interrupt(status, errHandover)
 	case status.Serving:
 		if to, ok := n.soundStandby(ctx); ok && (overdue || n.standbysRestarted(ctx)) {
-			n.awaitLongTransactions(ctx, exportPatience)
+			n.awaitLongTransactions(ctx, placement.ExportPatience)
 			_ = n.prepareHandover(ctx, to) // the same
 			n.handle(election.Yield{To: to})
 		}

@@ -1,11 +1,15 @@
-# Primaries return a round late
+# Primaries returned a round late
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model, testing the release 0.6.0 on many machines.
 
-**How it shows.** While exports run, a zone's primaries come back in rounds that are 30 s apart, and the other zones may refuse work meanwhile.
+**How it showed.** While exports ran, a zone's primaries came back in rounds that were 30 s apart, and the other zones refused work meanwhile.
 
-**Cause.** Each round of moves waits for long transactions by itself.
+**Cause.** Each round of moves waited 30 s for long transactions by itself, and nothing was planned meanwhile. So a first round that made do with few members held up the full one.
 
-**Fix.** None yet. The proposal: wait once, between rounds. In a trial the spread was even after 26 and 40 s, in place of 70.
+**Fix.** The rounds that even out one spread share those 30 s. Each waits for at most 10 s, and a primary whose long transactions outlast that stays, unless the time is up. So the plan that is carried out is recent, and machines are surveyed in between.
 
-**Test.** None yet, since it takes load or a race.
+A trial had the planner itself wait between rounds. But it sees only the transactions that hold a snapshot, and each primary also knows its own.
+
+**Cost.** A primary that waits makes up to three checkpoints in place of one.
+
+**Test.** `TestRoundsShareOneWaitForExports`.
