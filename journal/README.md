@@ -79,6 +79,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [listed-keys](listed-keys.md) | How do statements that lock the same rows on several shards stop deadlocking? |
 | | [prepared-shares](prepared-shares.md) | How many prepared transactions may one home leave on a shard? |
 | | [refusals](refusals.md) | When do refusals begin, and why did 10,000 sessions cost so much? |
+| | [large-rows](large-rows.md) | How do rows of many megabytes pass a shard node within a bound? |
 | | [memory](memory.md) | How do 20,000 result buffers fit one budget? |
 | SQL | [planner](planner.md) | How is nearly any statement run without a second SQL engine? |
 | | [typed-plans](typed-plans.md) | How does the planner tell the executor what to do? |

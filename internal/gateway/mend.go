@@ -21,7 +21,7 @@ func mendLosses(ctx context.Context, nodes *topology.Client, runner *ddl.Runner,
 		shards := slices.DeleteFunc(slices.Clone(nodes.Current().Shards), func(s topology.Shard) bool { return s.Origin.Forming() })
 		isDue := slices.ContainsFunc(shards, func(s topology.Shard) bool { return s.Losses.Unmended() })
 		if isDue && !slices.ContainsFunc(shards, func(s topology.Shard) bool { return s.Primary == "" }) {
-			err := runner.Mend(ctx, clock, len(shards))
+			err := runner.Mend(ctx, clock, len(shards), shards[0].Losses.Unmended())
 			if err == nil {
 				err = noteMended(ctx, nodes, shards)
 			}

@@ -73,7 +73,7 @@ func (s primaryService) Serve(ctx context.Context, term primary.Term) error {
 		if err := awaitBarrier(); err != nil {
 			return err
 		}
-		return s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Log: term.Log, Leased: term.Leased, Rounds: term.Rounds, BeginDraw: s.BeginDraw, Short: s.Short})
+		return s.sequences.Start(ctx, sequence.Term{DataDir: term.DataDir, Dial: term.Dial, Log: term.Log, Leased: term.Leased, Rounds: term.Rounds, MayDraw: s.MayDraw, BeginDraw: s.BeginDraw, Short: s.Short})
 	}
 	return s.Service.Serve(ctx, term)
 }

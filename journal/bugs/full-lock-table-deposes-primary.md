@@ -1,11 +1,22 @@
-# Full lock table deposes primary
+# A full lock table deposed its primary
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model, testing the release 0.6.0.
 
-**How it shows.** A transaction that fills a shard's lock table, as with hundreds of thousands of advisory locks, fails other sessions' statements, and the primary is replaced.
+**How it showed.** A transaction took 400,000 advisory locks, with a handler for the error. Other sessions' updates got 53200, and the primary stepped down.
 
-**Cause.** PostgreSQL's lock table is shared, and the node's own commits need it too.
+**Cause.** PostgreSQL's lock table is shared, and has no limit for one backend. Every transaction id needs an entry, so the node's own commits failed too.
 
-**Fix.** None yet. The proposal: count each transaction's advisory locks, and refuse those past a share.
+**Fix.** There are two, since advisory locks fill the table in a second, and relations and savepoints go through no function of Sluice's.
 
-**Test.** None yet, since it takes load or a race.
+- Each advisory lock whose key hashes to one value in 1,024 counts the table. It fails if its backend has a quarter of it, or over four shares of a table that is half full. A counter would need a setting, which code can reset, and a write for each lock.
+- While any transaction lasts a second, the node counts the table once a second. At nine tenths of its least size it fails the statement of whoever has the most, and the next time ends that transaction. PostgreSQL's table held more than that size, which leaves time for this.
+
+Retrying whoever gets 53200 was rejected: the one that is to blame would get 40001, and be run again for ever.
+
+The ledger also compared two transactions' advisory locks pair by pair, under the shard's lock. It now uses a set for many.
+
+**Cost.** 1,000 advisory locks took 19 ms for 16, and 20,000 took 0.30 s for 0.22. A transaction with over about 25,000 needs a higher `max_locks_per_transaction`, as it does on a default PostgreSQL.
+
+**What is left.** Queries that together lock well over 100,000 partitions within two seconds can still fill the table, until the first of them fails.
+
+**Tests.** `TestAdvisoryLocksLeaveTheLockTableToOthers` and `TestTransactionThatNearlyFillsTheLockTableGivesWay`.

@@ -1,11 +1,11 @@
-# Large rows swell shard node
+# Large rows swelled a shard node, and broke its link
 
-**This bug is open.** A model found it, testing the release 0.6.0.
+**Found by** a model, testing the release 0.6.0 at its limits.
 
-**How it shows.** A shard node holds about four copies of all the large rows that are being read at once: 3 GB for 80 rows of 10 MB. If over 1 GiB waits for one gateway, that link breaks, and its transactions get 40001.
+**How it showed.** 80 readers of a row of 10 MB took a node from 64 MiB to 3.4 GB. With 24 MB at 1 Gbit/s, over 1 GiB waited for one gateway, so that link broke and strangers got 40001.
 
-**Cause.** Credits count only before a row is read, and each row is copied twice on its way to the link.
+**Cause.** Credits count for one stream, and only before a row is read. Each row was then copied twice on its way to the link.
 
-**Fix.** None yet. The proposal: lend large rows to the link, and take a share of one budget before reading them.
+**Fix.** Rows of over 1 MiB share 32 MiB, and are not copied. Every stream of rows waits while its link is behind. [large-rows](../large-rows.md) has the options and the cost.
 
-**Test.** None yet, since it takes load or a race.
+**Test.** `TestLargeRows`.

@@ -136,14 +136,37 @@ func TestAcceptedMemberEndsABranchWhoseOutcomeHasExpired(t *testing.T) {
 	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Await("0", "SELECT count(*) FROM pg_prepared_xacts")
 }
 
+func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	c.Heal(t)
+	s := c.Session(t, 0)
+	s.RunEach("CREATE TABLE numbered (key int, up serial, down bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -1))", "SELECT create_distributed_table('numbered', 'key')",
+		"CREATE TABLE copied (id serial)", "SELECT create_reference_table('copied')", "CREATE TABLE parents (id serial PRIMARY KEY)",
+		"CREATE TABLE children (key int, parent int REFERENCES parents)", "SELECT create_distributed_table('children', 'key')",
+		"CREATE ROLE tenant", "GRANT CREATE ON SCHEMA public TO tenant", "GRANT tenant TO sluice", "ALTER TABLE numbered OWNER TO tenant")
+	far := s.Run("SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = 1")
+	loseCommits(t, c, 0, func() {
+		s.RunEach("INSERT INTO numbered SELECT "+far+" FROM generate_series(1, 100)", "INSERT INTO copied SELECT FROM generate_series(1, 50)",
+			"INSERT INTO parents SELECT FROM generate_series(1, 70)", "INSERT INTO children VALUES ("+far+", 70)")
+		testcluster.Check(t, c.Kill("gateway-0"))
+		// This keeps the gateway from mending.
+		testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("BEGIN; LOCK public.copied")
+	})
+	s = c.Session(t, 0)
+	s.Run("SET sluice.retry_timeout = '1s'")
+	s.Fails("40001", "SELECT nextval('numbered_up_seq')")
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'public.copied'::regclass AND granted AND mode = 'AccessExclusiveLock'")
+	s.Run("SET sluice.retry_timeout = '2min'")
+	s.Want("t|t", "INSERT INTO numbered VALUES (%s) RETURNING up > 100, down < -100", far)
+	s.Want("t|t", "SELECT nextval('copied_id_seq') > 50, nextval('parents_id_seq') > 70")
+}
+
 func TestWhatAnAcceptedLossOnShardZeroLeaves(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
 	c.Heal(t)
 	s := c.Session(t, 0)
-	s.RunEach("CREATE TABLE numbered (key int, id serial)", "SELECT create_distributed_table('numbered', 'key')")
-	loseCommits(t, c, 0, func() { s.RunEach("INSERT INTO numbered SELECT generate_series(1, 100)", "CREATE TABLE late (id int)") })
+	loseCommits(t, c, 0, func() { s.Run("CREATE TABLE late (id int)") })
 	s.Run("SET sluice.retry_timeout = '60s'")
-	testcluster.KnownBug(t, "accepted-loss-sets-sequences-back", s.Run("SELECT nextval('numbered_id_seq') < (SELECT max(id) FROM numbered)") == "t")
 	_, err := c.Connect(t, 0).Exec(t.Context(), "CREATE TABLE late (id int)")
 	testcluster.KnownBug(t, "lost-ddl-leaves-shards-different", err != nil)
 }

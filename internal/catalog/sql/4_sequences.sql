@@ -255,7 +255,7 @@ END $$;
 CREATE FUNCTION sluice.pass_values(given jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  PERFORM setval(seqrelid, value::bigint) FROM jsonb_each_text(given) JOIN pg_sequence ON seqrelid = key::regclass
+  PERFORM setval(seqrelid, value::bigint) FROM jsonb_each_text(given) JOIN pg_sequence ON seqrelid = to_regclass(key)
   WHERE value::bigint BETWEEN seqmin AND seqmax
     AND (sign(value::numeric - pg_sequence_last_value(seqrelid)) = -sign(seqincrement)) IS NOT TRUE;
 END $$;

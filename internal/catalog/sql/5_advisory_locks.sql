@@ -14,11 +14,27 @@ CREATE FUNCTION sluice.backend_session_try(integer, integer) RETURNS boolean LAN
 CREATE FUNCTION sluice.backend_session_try_shared(bigint) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_shared_int8';
 CREATE FUNCTION sluice.backend_session_try_shared(integer, integer) RETURNS boolean LANGUAGE internal STRICT PARALLEL RESTRICTED AS 'pg_try_advisory_lock_shared_int4';
 
--- It gives true. No setting keeps INFO from the node, which passes this one on to nobody.
+-- How many entries PostgreSQL's lock table has at least.
+CREATE FUNCTION sluice.lock_table_size() RETURNS bigint LANGUAGE sql STABLE
+  RETURN current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint);
+
+-- It gives true, or fails a backend that has a quarter of that table, or far more than its share of a table that is half full.
+CREATE FUNCTION sluice.leaves_locks() RETURNS boolean LANGUAGE plpgsql PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM FROM (SELECT count(*) AS total, count(*) FILTER (WHERE pid = sluice.backend_pid() AND locktype = 'advisory') AS own FROM pg_lock_status()) locks
+    WHERE own > sluice.lock_table_size() / 4 OR own > 4 * current_setting('max_locks_per_transaction')::bigint AND total > sluice.lock_table_size() / 2;
+  IF FOUND THEN
+    RAISE out_of_memory USING MESSAGE = 'out of shared memory', DETAIL = 'These advisory locks would leave too little of the lock table for others.',
+      HINT = 'You might need to increase max_locks_per_transaction.';
+  END IF;
+  RETURN true;
+END $$;
+
+-- It gives true. No setting keeps INFO from the node, which passes this one on to nobody. Counting is slow, so only one key in 1,024 does.
 CREATE FUNCTION sluice.tell_lock(key bigint[], shared boolean, for_session boolean) RETURNS boolean LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
 BEGIN
   RAISE INFO '% % %', key, shared, for_session USING ERRCODE = 'SL0CK';
-  RETURN true;
+  RETURN pg_catalog.int4ne(pg_catalog.int4and(pg_catalog.hashint4(pg_catalog.hash_array(key)), 1023), 0) OR sluice.leaves_locks();
 END $$;
 
 CREATE FUNCTION sluice.await_advisory(key bigint, shared boolean, for_session boolean) RETURNS void LANGUAGE plpgsql STRICT PARALLEL RESTRICTED COST 1 AS $$

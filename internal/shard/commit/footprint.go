@@ -185,7 +185,18 @@ func (f *Footprint) heldLockOf(taker *Touch, taken []claim) (most overlap) {
 func (f *Footprint) mayHaveHeld(t *Touch) bool { return f.heldLockOf(t, t.taken(new(claims))) != apart }
 
 func (f *Footprint) heldAdvisory(locks []Advisory) bool {
-	return slices.ContainsFunc(locks, func(lock Advisory) bool { return slices.ContainsFunc(f.advisory, lock.conflicts) })
+	const few = 64
+	if min(len(locks), len(f.advisory)) <= few {
+		return slices.ContainsFunc(locks, func(lock Advisory) bool { return slices.ContainsFunc(f.advisory, lock.conflicts) })
+	}
+	// Comparing all pairs of thousands would hold up the shard.
+	held := make(map[Advisory]bool, len(f.advisory))
+	for _, lock := range f.advisory {
+		held[lock] = true
+	}
+	return held[everyAdvisory] || slices.ContainsFunc(locks, func(lock Advisory) bool {
+		return lock == everyAdvisory || held[Advisory{Key: lock.Key}] || !lock.Shared && held[Advisory{Key: lock.Key, Shared: true}]
+	})
 }
 
 // MayBlock reports whether a statement that touches t may have to wait for f's locks.

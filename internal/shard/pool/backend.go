@@ -73,6 +73,7 @@ type Backend struct {
 	unsent     bool // Send has left out for the next read to write
 	status     byte // from the last ReadyForQuery
 	broken     bool
+	gate       Gate
 
 	statements statements
 	literals   literals
@@ -294,6 +295,9 @@ func (b *Backend) fill() error {
 	case need > MaxMessage:
 		return ErrTooLarge
 	case need > len(b.in) || len(b.in) > bulkBuffer && len(unread) == 0:
+		if !b.passGate(unread, need) {
+			return b.skip(need - len(unread))
+		}
 		b.in = append(make([]byte, 0, need), unread...)[:need]
 	case b.start > 0:
 		copy(b.in, unread)

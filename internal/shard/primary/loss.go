@@ -3,6 +3,7 @@ package primary
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/notable"
@@ -16,13 +17,44 @@ func (t *term) losses() topology.Losses {
 	return t.config.Topology.Current().Record(t.config.Shard).Losses
 }
 
-// loseSlots comes before any consumer is served, since the feed's log has gone back with shard 0 and gives its positions out again.
-func (t *term) loseSlots() error {
+// admitLoss comes before any client is served. The feed's log and the sequences have gone back with shard 0, and would give their values again.
+func (t *term) admitLoss() error {
 	if t.config.Shard != 0 || !t.losses().Unmended() {
 		return nil
 	}
+	t.sequencesLag.Store(true)
+	go t.awaitMending()
 	_, err := t.db.Exec(t.ctx, "SELECT pg_sluice.lose_slots()")
 	return err
+}
+
+func (t *term) awaitMending() {
+	for changed := t.config.Topology.Changed(); t.losses().Unmended(); changed = t.config.Topology.Changed() {
+		select {
+		case <-changed:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+	t.sequencesLag.Store(false)
+}
+
+var errSequencesLag = errors.New("shard 0 has lost commits, and its sequences have yet to pass the values on other shards")
+
+// MayDraw fails while a sequence could repeat a stored value.
+func (s *Service) MayDraw() error {
+	switch t := s.serving.Load(); {
+	case t == nil:
+		return errNotPrimary
+	case t.sequencesLag.Load():
+		return errSequencesLag
+	}
+	return nil
+}
+
+// drawsTooSoon is the same for a client's Job.
+func (b *branch) drawsTooSoon() bool {
+	return b.t.sequencesLag.Load() && slices.ContainsFunc(b.Job.Statements, func(s shardwire.Statement) bool { return b.Request.Role != "" && s.MayDraw() })
 }
 
 // findOutcome takes a purged outcome for a fence, if the asker has lost its watermark. No other branch that has voted outlives its outcome.

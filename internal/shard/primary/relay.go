@@ -26,6 +26,7 @@ type relay struct {
 	pumped            chan struct{} // closed when the COPY input has ended
 	// sessionLocks counts the session-level advisory locks that the running statement has taken, and not released.
 	sessionLocks int
+	share        share
 }
 
 // run sends the pipeline and reads up to ReadyForQuery. The last rows stay with the branch for its Done.
@@ -49,7 +50,10 @@ func (x *relay) run() {
 	} else {
 		backend.Send()
 	}
+	backend.SetGate(x)
 	x.read()
+	backend.SetGate(nil)
+	x.Leave()
 	if x.pumped != nil {
 		x.stopPump()
 		<-x.pumped
@@ -72,6 +76,7 @@ func (x *relay) read() {
 		if !granted && x.due() {
 			x.backend.Push()
 			x.flush()
+			x.Leave()
 		}
 		m, err := x.replies.Next()
 		if err != nil {
@@ -104,9 +109,11 @@ func (x *relay) read() {
 	}
 }
 
+func (x *relay) gathered() int { return len(x.rows.bytes) + len(x.share.message) }
+
 // due reports whether the gathered rows should be sent before reading on.
 func (x *relay) due() bool {
-	gathered := len(x.rows.bytes)
+	gathered := x.gathered()
 	if gathered == 0 || x.Job.Statements == nil {
 		return false
 	}
@@ -164,10 +171,15 @@ func (x *relay) users(position int, m pgwire.Message) {
 	default:
 		return
 	}
-	if !x.dropping {
+	switch {
+	case x.dropping:
+		return
+	case x.backend.Yields(m):
+		x.share.message = m
+	default:
 		x.rows.add(m)
-		x.Result.Outputs = position + 1
 	}
+	x.Result.Outputs = position + 1
 }
 
 func (x *relay) bound() {
@@ -283,12 +295,11 @@ func (x *relay) flush() {
 		x.pause()
 	}
 	passed := x.job.passed
-	x.credit -= len(x.rows.bytes)
+	x.credit -= x.gathered()
 	t.unlock()
 	if !passed {
 		x.failWith(core.Cancellation())
 		return
 	}
-	x.stream.Send((*shardwire.Rows)(&x.rows.bytes))
-	x.rows.bytes = x.rows.bytes[:0]
+	x.sendRows()
 }

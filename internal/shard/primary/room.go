@@ -87,7 +87,7 @@ func (b *branch) takesRoom(s shardwire.Statement) bool {
 
 // withinRoom returns a statement or, if that must not begin, one that fails. So its transaction fails as for any other error.
 func (p *pipeline) withinRoom(position int, s *shardwire.Statement) *shardwire.Statement {
-	if !p.lacksRoom(s) {
+	if hogs := p.owesLocks.Load() && s.Options&shardwire.Rewinds == 0; !hogs && !p.lacksRoom(s) {
 		return s
 	}
 	p.refused = cmp.Or(p.refused, position+1)
@@ -109,12 +109,20 @@ func (p *pipeline) lacksRoom(s *shardwire.Statement) bool {
 	return p.takesRoom(*s) && (!p.Job.ChangesSchema || !room.Calls(s.SQL)) // the steps of DDL are calls too
 }
 
-// blameRoom gives PostgreSQL's code for a full disk to a statement that was refused or stopped to prevent one.
+func errFullDisk() *sqlerr.Error {
+	e := sqlerr.New("53100", "a disk of the shard is nearly full")
+	e.Hint = "Add space, or free some with DROP or TRUNCATE. DELETE goes on in small batches, and VACUUM FULL then gives that room back if the remaining rows fit."
+	return e
+}
+
+// blameRoom gives PostgreSQL's code for a full disk or lock table to a statement that was refused or stopped to prevent one.
 func (p *pipeline) blameRoom(current step, e *sqlerr.Error) {
 	const cancelled, noNumber = "57014", "22P02"
-	if e.Code == noNumber && p.refused > 0 && p.refused == int(current)+1 || e.Code == cancelled && p.isCrowdedOut() {
-		*e = *sqlerr.New("53100", "a disk of the shard is nearly full")
-		e.Hint = "Add space, or free some with DROP or TRUNCATE. DELETE goes on in small batches, and VACUUM FULL then gives that room back if the remaining rows fit."
+	if refused := e.Code == noNumber && p.refused > 0 && p.refused == int(current)+1; !refused && (e.Code != cancelled || !p.isCrowdedOut()) {
+		return
+	}
+	if *e = *errFullDisk(); p.owesLocks.Swap(false) {
+		*e = *errLockTable()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
@@ -55,7 +56,7 @@ func (t *term) start() error {
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
 	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
 	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
-	t.inspector.t = t
+	t.inspector.t, t.large = t, semaphore.NewWeighted(largeBytes)
 
 	for _, step := range []struct {
 		name string
@@ -72,7 +73,7 @@ func (t *term) start() error {
 		{"start the core", t.startCore},
 		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},
-		{"give up the slots after a loss", t.loseSlots},
+		{"hold slots and sequences after a loss", t.admitLoss},
 		// The barrier ran beside the steps above, whose commits no outbox knows of.
 		{"make the setup durable", func() error { return t.Log.Sync(t.ctx) }},
 		{"recover prepared transactions", t.recoverPrepared},
@@ -84,6 +85,7 @@ func (t *term) start() error {
 	go t.tick()
 	go t.rotateHolders()
 	go t.watchForStalls()
+	go t.watchLockTable()
 	go t.followRows()
 	go t.expireOutcomes()
 	go t.expireNotifications()

@@ -44,6 +44,8 @@ type Term struct {
 	// Leased reports that no later term can have begun, if clocks run. Rounds proves that none had when a draw began.
 	Leased func() bool
 	Rounds *confirm.Asker
+	// MayDraw fails while no value may be given.
+	MayDraw func() error
 	// BeginDraw gives draw.Answer.At.
 	BeginDraw func(session uint64) (timestamp.Timestamp, error)
 	// Short reports whether the shard is short of backends.

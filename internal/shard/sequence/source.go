@@ -57,6 +57,10 @@ func openSource(ctx context.Context, term Term) (*source, error) {
 }
 
 func (s *source) ask(q draw.Question, reply func(draw.Answer)) {
+	if err := s.MayDraw(); err != nil {
+		reply(draw.Answer{Err: err})
+		return
+	}
 	if q.For == (draw.Insert{}) {
 		s.values.ask(q.Name, q.Count, reply)
 		return
