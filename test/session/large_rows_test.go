@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -54,8 +53,13 @@ func TestLargeRows(t *testing.T) {
 	})
 
 	t.Run("leave their transaction whole if they are cancelled", func(t *testing.T) {
-		s.Run("BEGIN; UPDATE docs SET size = 11 WHERE id = 1; SAVEPOINT before; SET statement_timeout = '300ms'")
-		s.Fails("57014", fmt.Sprintf(read, 2)+" UNION ALL SELECT repeat('y', 2000000) FROM generate_series(1, 100000)")
+		s.Run("BEGIN; UPDATE docs SET size = 11 WHERE id = 1; SAVEPOINT before")
+		rows, _ := s.Query(t.Context(), "SELECT repeat('y', 2000000 + g) FROM generate_series(1, 100000) g")
+		if rows.Next() {
+			testcluster.Check(t, s.PgConn().CancelRequest(t.Context()))
+		}
+		rows.Close()
+		testcluster.WantError(t, rows.Err(), "57014")
 		s.Run("ROLLBACK TO before; COMMIT")
 		s.Want("11", "SELECT size FROM docs WHERE id = 1")
 	})

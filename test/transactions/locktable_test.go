@@ -25,6 +25,7 @@ func TestTransactionThatNearlyFillsTheLockTableGivesWay(t *testing.T) {
 	other, shard := hog.another(0), testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 0)))
 	fill := fmt.Sprintf("(SELECT count(sluice.backend_lock(g)) FROM generate_series(1, %d) g)", shard.Int("SELECT sluice.lock_table_size() * 92 / 100"))
 	other.do("BEGIN; UPDATE @t SET n = 1 WHERE id = @1; SELECT pg_advisory_xact_lock(-1)")
+	hog.Run("SET sluice.retry_timeout = '2min'")
 	hog.Fails("53200", "SELECT pg_sleep("+fill+") FROM pg_class LIMIT 1")
 
 	// An idle one can only be ended.
