@@ -104,21 +104,30 @@ func TestANestThatSharesItsHomeMovesToOneThatComesFree(t *testing.T) {
 	}
 }
 
-func TestNestsThatShareAHomeRoam(t *testing.T) {
+func TestLargeNestsThatShareAHomeRoam(t *testing.T) {
 	homes, seats := listedClaims{}, listedClaims{3: true}
 	var nests []*nest
 	for shard := range 4 {
 		nests = append(nests, newNest(shard, 4, homes, seats))
 	}
+	used := 0.0
 	sizes := func() (sizes []int) {
 		for _, n := range nests {
-			n.fit(make([]float64, 4), 0.3)
+			for range calmPeriods {
+				n.fit(make([]float64, 4), used)
+			}
 			sizes = append(sizes, len(n.cores))
 		}
 		return slices.Sorted(slices.Values(sizes))
 	}
-	if got := sizes(); !slices.Equal(got, []int{1, 1, 3, 3}) {
-		t.Errorf("four nests on three processors have the sizes %v", got)
+	for _, step := range []struct {
+		used float64
+		size int
+	}{{0.3, 1}, {0.5, 3}, {0.3, 3}, {0.2, 1}, {0.5, 3}} {
+		used = step.used
+		if got := sizes(); !slices.Equal(got, []int{1, 1, step.size, step.size}) {
+			t.Errorf("four nests on three processors have the sizes %v after %+v", got, step)
+		}
 	}
 	nests[3].leave()
 	if nests = nests[:3]; !slices.Equal(sizes(), []int{1, 1, 1}) {

@@ -14,6 +14,9 @@ const (
 	// only if its own work fills more than needy of its processors, and returns it once the rest would be less full than content.
 	needy   = 0.8
 	content = 0.7
+	// A nest that shares its home roams once it uses more than large of a processor, until it uses less than small.
+	// See journal/crowded-machines.md.
+	small, large = 0.25, 0.4
 	// maxFloors bounds how many nests have claims on one home. Any more start where their number says.
 	maxFloors = 64
 	// A nest roams for its first youngPeriods. A new primary has a backlog, and on its predecessor's machine it gets
@@ -32,7 +35,7 @@ type nest struct {
 	floor        int
 	homes, seats claims
 	calm, young  int
-	// roams says that it has all but the seats, since it is young or another nest has its home too.
+	// roams says that it has all but the seats, since it is young, or too large for a home that another nest has too.
 	roams bool
 }
 
@@ -77,6 +80,18 @@ func (n *nest) hatch() {
 	n.roam()
 }
 
+// share keeps a small nest at home, where its work costs an eighth less.
+func (n *nest) share(used float64) {
+	if n.calm++; used > small {
+		n.calm = 0
+	}
+	if used > large || n.roams && n.calm < calmPeriods {
+		n.roam()
+	} else {
+		n.cores, n.roams = n.cores[:1], false
+	}
+}
+
 // roam leaves it to Linux to even out nests that would otherwise queue on one processor while others idle.
 func (n *nest) roam() {
 	n.cores, n.roams = n.cores[:1], true
@@ -94,8 +109,12 @@ func (n *nest) fit(idle []float64, used float64) {
 	} else if idle[n.cores[0]] < cramped {
 		n.moveHome(n.floor)
 	}
-	if n.young = max(n.young-1, 0); n.young > 0 || n.sharesHome() {
+	if n.young = max(n.young-1, 0); n.young > 0 {
 		n.roam()
+		return
+	}
+	if n.sharesHome() {
+		n.share(used)
 		return
 	}
 	if n.roams {

@@ -5,6 +5,8 @@ package cores
 const (
 	// A seat is taken for a thread that is this busy, and leaves at most that share of the machine idle.
 	earnsSeat, mostWasted = 0.3, 0.07
+	// The first takes more, since a dozen small gateways would leave the primaries too few processors. See journal/crowded-machines.md.
+	earnsFirstSeat = 0.6
 	// It is kept while the thread is less busy by up to this much.
 	leeway = 0.15
 	// Seats are taken on a machine that has less than this to spare, and given up on one that has more than that.
@@ -30,18 +32,22 @@ func firstSeat(machine int) int {
 	return (machine + 1) / 2
 }
 
+// earning returns how many processors a gateway must keep busy to get so many seats.
+func earning(count, machine int) float64 {
+	return max(earnsFirstSeat, float64(count-1)+max(earnsSeat, 1-mostWasted*float64(machine)))
+}
+
 // fit takes or gives up at most one seat.
 func (s *seats) fit(load Load, machine int) {
-	count := float64(len(s.cores))
-	earns := max(earnsSeat, 1-mostWasted*float64(machine))
-	if s.calm++; count == 0 || load.Running > count-1+earns-leeway && load.Spare < deserted {
+	count := len(s.cores)
+	if s.calm++; count == 0 || load.Running > earning(count, machine)-leeway && load.Spare < deserted {
 		s.calm = 0
 	}
 	switch {
 	case s.calm >= calmPeriods:
 		s.claims.release(s.cores[len(s.cores)-1])
 		s.cores = s.cores[:len(s.cores)-1]
-	case load.Running > count+earns && load.Spare < filling:
+	case load.Running > earning(count+1, machine) && load.Spare < filling:
 		for c := machine - 1; c >= firstSeat(machine); c-- {
 			if s.claims.take(c) {
 				s.cores = append(s.cores, c)

@@ -31,7 +31,7 @@ func TestSeatsFollowTheLoad(t *testing.T) {
 		{Load{Running: 1.1}, []int{8}},
 		{Load{Running: 9}, []int{8, 7, 6, 5}},
 		{Load{Running: 1.2}, []int{8, 7}},
-		{Load{Running: 0.2, Spare: 0.4}, []int{8}},
+		{Load{Running: 0.5, Spare: 0.4}, []int{8}},
 		{Load{Running: 0.8, Spare: 0.7}, nil},
 	} {
 		for range 20 {
@@ -98,6 +98,16 @@ func TestAnIdleSeatIsNoRoomForANest(t *testing.T) {
 	n := newNest(0, len(idle), listedClaims{}, listedClaims{3: true})
 	if nested, other := spare(idle, n), spare(idle, nil); nested != 0 || other != 0.25 {
 		t.Errorf("a nest has %v to spare, and another process %v", nested, other)
+	}
+}
+
+func TestManySmallGatewaysTakeNoSeats(t *testing.T) {
+	claimed := listedClaims{}
+	for range 12 {
+		(&seats{claims: claimed}).fit(Load{Running: 0.35}, 26)
+	}
+	if len(claimed) != 0 {
+		t.Errorf("work for four processors has taken %d from the primaries", len(claimed))
 	}
 }
 

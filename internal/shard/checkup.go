@@ -22,6 +22,7 @@ const (
 	// checkupShare stretches the interval for a catalog so large that a checkup takes long.
 	checkupShare = 100
 	// A busy member's files are measured every busySizesInterval, and its checkups come every longestInterval.
+	// Both are longer on a crowded machine.
 	busySizesInterval = 5 * time.Second
 	longestInterval   = time.Minute
 )
@@ -29,8 +30,9 @@ const (
 // checkUp runs until ctx ends.
 func (n *node) checkUp(ctx context.Context) {
 	var last election.Status
-	var due, sizesDue time.Duration
+	var due, busyDue, sizesDue time.Duration
 	for rest(ctx, upkeepInterval) {
+		chore.SetCrowding(n.crowding())
 		status, _ := n.current()
 		changed := status != last
 		last = status
@@ -44,7 +46,7 @@ func (n *node) checkUp(ctx context.Context) {
 			shrank, interval = n.measureFiles(ctx)
 			sizesDue = now + interval
 		}
-		if !changed && !shrank && now < due {
+		if !changed && !shrank && (now < due || now < busyDue && n.postgres.IsBusy()) {
 			continue
 		}
 		working, checkup := chore.Begin(ctx)
@@ -53,7 +55,8 @@ func (n *node) checkUp(ctx context.Context) {
 		if n.postgres.IsBusy() {
 			interval = longestInterval
 		}
-		due = alarm.Now() + chore.Spread(interval)
+		now, interval = alarm.Now(), chore.Spread(interval)
+		due, busyDue = now+interval, now+chore.Stretch(interval)
 	}
 }
 
@@ -61,7 +64,7 @@ func (n *node) checkUp(ctx context.Context) {
 func (n *node) measureFiles(ctx context.Context) (shrank bool, interval time.Duration) {
 	working, measuring := chore.Begin(ctx)
 	if n.postgres.IsBusy() {
-		ctx, interval = working, chore.Spread(busySizesInterval)
+		ctx, interval = working, chore.Spread(chore.Stretch(busySizesInterval))
 	}
 	shrank = n.postgres.FilesShrank(ctx)
 	return shrank, max(interval, min(checkupShare*measuring.Worked(), checkupInterval))

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -92,7 +93,7 @@ func (p *process) streams(ctx context.Context) (context.Context, context.CancelC
 // Every flush by a standby's receiver wakes its replay, which then wakes the receiver to report.
 // Replay that is paused is not woken, so a busy standby replays in batches.
 const (
-	// restTime is how much WAL gathers, which a failover must first replay.
+	// restTime is how much WAL gathers, which a failover must first replay. It is up to twice that on a crowded machine.
 	restTime = 200 * time.Millisecond
 	// batchTime is the time between two looks at whether a batch is done.
 	batchTime = 25 * time.Millisecond
@@ -172,7 +173,7 @@ func (b *batches) run(ctx context.Context) {
 			}
 			b.paused = row != nil
 		}
-		alarm.Sleep(ctx, restTime)
+		alarm.Sleep(ctx, min(chore.Stretch(restTime), 2*restTime))
 	}
 }
 

@@ -13,7 +13,8 @@ const (
 	// members is the most that a shard has. The primary's own place stays empty.
 	members = 3
 	// patience is how long a reply waits for the eager standby before the other gets the WAL too.
-	patience = 10 * time.Millisecond
+	// Slow trips make that up to mostPatience.
+	patience, mostPatience = 10 * time.Millisecond, 40 * time.Millisecond
 	// lazyTime and lazyBytes bound how far a standby falls behind while nobody waits for it.
 	lazyTime  = 200 * time.Millisecond
 	lazyBytes = 1 << 20
@@ -52,8 +53,8 @@ type standby struct {
 
 // trip times one offer after another, until its acknowledgement.
 type trip struct {
-	timed sample
-	least time.Duration
+	timed        sample
+	least, usual time.Duration
 }
 
 func (t *trip) offer(now time.Duration, upTo wal.LSN) {
@@ -64,8 +65,13 @@ func (t *trip) offer(now time.Duration, upTo wal.LSN) {
 
 func (t *trip) acknowledge(now time.Duration, upTo wal.LSN) {
 	if took := now - t.timed.at; t.timed.lsn != 0 && upTo >= t.timed.lsn {
-		*t = trip{least: min(took, cmp.Or(t.least, took))}
+		*t = trip{least: min(took, cmp.Or(t.least, took)), usual: t.usual + (min(took, mostPatience)-t.usual)/8}
 	}
+}
+
+// patience outlasts the usual trip. On a full machine both standbys are slow, and feeding both makes each slower.
+func (t *trip) patience() time.Duration {
+	return min(max(patience, 3*t.usual), mostPatience)
 }
 
 // Progress is how much of the log a standby has on its disk, and has replayed.
@@ -123,9 +129,9 @@ func (s *schedule) feed(now time.Duration) (fed [members]bool, next time.Duratio
 		case i == s.eager || !eager.attached:
 			due = now
 		case racing:
-			due = min(k.fedAt+raceTime, s.since+patience)
+			due = min(k.fedAt+raceTime, s.since+eager.trip.patience())
 		default:
-			due = min(due, s.since+patience)
+			due = min(due, s.since+eager.trip.patience())
 		}
 		if due > now {
 			next = min(next, due)

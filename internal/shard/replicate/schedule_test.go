@@ -99,7 +99,7 @@ func TestDurableIsOnASecondDiskAndComesInTime(t *testing.T) {
 				w.step()
 			},
 			"wait": func(t *rapid.T) {
-				w.pass(2*slowest + patience)
+				w.pass(2*slowest + mostPatience)
 				if (w.standbys[1].attached || w.standbys[2].attached) && w.durable < w.wanted {
 					t.Fatalf("%v is wanted, and only %v durable", w.wanted, w.durable)
 				}
@@ -149,6 +149,25 @@ func TestASilentStandbyDelaysACommitOnlyByPatience(t *testing.T) {
 	w.commit(100, true)
 	w.pass(patience + time.Millisecond)
 	if w.durable != w.flushed {
+		t.Errorf("%v of %v is durable", w.durable, w.flushed)
+	}
+}
+
+func TestEquallySlowStandbysDoNotBothGetEveryCommit(t *testing.T) {
+	w := newWorld(patience*3/2, patience*3/2)
+	commit := func() {
+		w.commit(100, true)
+		w.pass(2 * patience)
+	}
+	for range 100 {
+		commit()
+	}
+	if both := min(w.sends[1], w.sends[2]); both > 25 {
+		t.Errorf("sends: %v", w.sends)
+	}
+	w.delay[w.eager] = time.Hour
+	w.commit(100, true)
+	if w.pass(mostPatience + 2*patience); w.durable != w.flushed {
 		t.Errorf("%v of %v is durable", w.durable, w.flushed)
 	}
 }
