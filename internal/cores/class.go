@@ -1,6 +1,7 @@
 package cores
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,8 @@ var (
 	batch   = class{policy: unix.SCHED_BATCH}
 	express = class{policy: unix.SCHED_NORMAL, slice: 300 * time.Microsecond}
 
-	expedited int // needs mu
+	// partners has one for each call of Expedite that is not done. It needs mu.
+	partners []int
 )
 
 // give leaves a thread alone if an operator has chosen an idle or real-time policy for it.
@@ -34,19 +36,29 @@ func (c class) give(id int) {
 // Expedite has this process preempt others when it wakes, until done is called, and a partner for as long as that lives.
 // It is for short steps that many transactions wait for, and that gather nothing by waiting. See journal/queues.md.
 func Expedite(partner int) (done func()) {
-	if partner != 0 {
-		express.give(partner)
-	}
-	countExpedited(1)
-	return func() { countExpedited(-1) }
-}
-
-func countExpedited(change int) {
 	mu.Lock()
 	defer mu.Unlock()
+	partners = append(partners, partner)
+	giveClasses()
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		i := slices.Index(partners, partner)
+		partners = slices.Delete(partners, i, i+1)
+		giveClasses()
+	}
+}
+
+// giveClasses needs mu.
+func giveClasses() {
 	c := batch
-	if expedited += change; expedited > 0 {
+	if len(partners) > 0 && !isPacked() {
 		c = express
+	}
+	for _, partner := range partners {
+		if partner != 0 {
+			c.give(partner)
+		}
 	}
 	// A thread that starts during the first pass may inherit the old class.
 	for range 2 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/chore"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/shard/election"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 )
@@ -32,7 +33,7 @@ func (n *node) checkUp(ctx context.Context) {
 	var last election.Status
 	var due, busyDue, sizesDue time.Duration
 	for rest(ctx, upkeepInterval) {
-		chore.SetCrowding(n.crowding())
+		cores.SetCrowding(n.crowding())
 		status, _ := n.current()
 		changed := status != last
 		last = status
@@ -56,7 +57,7 @@ func (n *node) checkUp(ctx context.Context) {
 			interval = longestInterval
 		}
 		now, interval = alarm.Now(), chore.Spread(interval)
-		due, busyDue = now+interval, now+chore.Stretch(interval)
+		due, busyDue = now+interval, now+cores.Stretch(interval)
 	}
 }
 
@@ -64,7 +65,7 @@ func (n *node) checkUp(ctx context.Context) {
 func (n *node) measureFiles(ctx context.Context) (shrank bool, interval time.Duration) {
 	working, measuring := chore.Begin(ctx)
 	if n.postgres.IsBusy() {
-		ctx, interval = working, chore.Spread(chore.Stretch(busySizesInterval))
+		ctx, interval = working, chore.Spread(cores.Stretch(busySizesInterval))
 	}
 	shrank = n.postgres.FilesShrank(ctx)
 	return shrank, max(interval, min(checkupShare*measuring.Worked(), checkupInterval))

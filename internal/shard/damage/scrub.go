@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/chore"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/throttle"
 )
@@ -201,7 +201,7 @@ func (c *Scrub) charge(work time.Duration) {
 	if c.learns || !c.tracker.IsBusy() {
 		c.busyUntil += work * scrubShare
 	} else {
-		c.busyUntil = max(c.busyUntil, alarm.Now()-alarm.Period) + min(chore.Stretch(work*busyShare), scrubBurst*scrubShare)
+		c.busyUntil = max(c.busyUntil, alarm.Now()-alarm.Period) + min(cores.Stretch(work*busyShare), scrubBurst*scrubShare)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/chore"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -173,7 +173,7 @@ func (b *batches) run(ctx context.Context) {
 			}
 			b.paused = row != nil
 		}
-		alarm.Sleep(ctx, min(chore.Stretch(restTime), 2*restTime))
+		alarm.Sleep(ctx, min(cores.Stretch(restTime), 2*restTime))
 	}
 }
 

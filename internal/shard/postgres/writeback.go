@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/sluicedb/sluice/internal/alarm"
-	"github.com/sluicedb/sluice/internal/chore"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -50,7 +50,7 @@ func (s *storage) writeBack(ctx context.Context, p *process) {
 	var files []string
 	for ctx.Err() == nil {
 		if now := (mark{time.Now(), p.tracker.Position()}); lapped.isDue(now, lapTime) {
-			if lapped = now; listed.isDue(now, chore.Stretch(listTime)) {
+			if lapped = now; listed.isDue(now, cores.Stretch(listTime)) {
 				listed, files = now, s.largeFiles(dataDir)
 				alarm.Sleep(ctx, writebackShare*time.Since(now.at)) // which is long where there are very many files
 			}
