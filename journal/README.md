@@ -19,6 +19,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [node-cost](node-cost.md) | What does a statement cost a primary, and how much of that can go? |
 | | [machine-windows](machine-windows.md) | Why does each machine have a window of its own, and how narrow may it be? |
 | | [fixed-costs](fixed-costs.md) | What does a shard cost apart from its load, and which of nests, seats, thrift and lanes pay? |
+| | [crowded-machines](crowded-machines.md) | Why did a statement cost so much more on 64 shards of one machine? |
 | | [stalls](stalls.md) | How does a node explain its own stall, at no cost while there is none? |
 | | [keyed-path](keyed-path.md) | Where does a gateway's time go for a keyed statement, and what can a session save? |
 | | [last-shares](last-shares.md) | Is any large share of the main job's processor time still ours to remove? |
