@@ -270,10 +270,6 @@ func (c *Catalog) calledFootprint(far Usage) Footprint {
 
 // rewrite gives a function the body which shards should have, if that takes more than guards.
 func (c *Catalog) rewrite(f *Function, settings []string) {
-	if f.layout != nil && f.whole.Unshared != "" {
-		f.wanted = routine.WithOwnText(f.refusingBody(), f.whole.Text())
-		return
-	}
 	if f.Reach == Unknown && !f.ChangesSchema || f.layout == nil {
 		return
 	}

@@ -44,9 +44,13 @@ func (c *Catalog) deriveFunctions() {
 			f.restart(&underived[i])
 		}
 	}
-	settings := c.carriedSettings()
+	settings, barred := c.carriedSettings(), c.barred()
 	for _, f := range c.functions {
-		c.rewrite(f, settings)
+		if why := barred[f]; why != "" {
+			f.wanted = routine.WithOwnText(f.refusingBody(why), f.whole.Text())
+		} else {
+			c.rewrite(f, settings)
+		}
 	}
 }
 

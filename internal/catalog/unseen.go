@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -30,8 +31,14 @@ func (c *Catalog) unseenFunctions() (found []*Function) {
 // unseenEffects returns what any statement may do to its backend through them.
 func (c *Catalog) unseenEffects() (e Effects) {
 	for _, f := range c.unseenFunctions() {
-		if f != nil && f.code != nil && (f.Sets != nil || f.Unread) {
+		if f == nil || f.code == nil {
+			continue
+		}
+		if f.Sets != nil || f.Unread {
 			e.Add(Effects{Traces: true, Code: true, Unread: f.Unread})
+		}
+		if f.Unread || f.WritesRows(f.Footprint) { // the node then asks PostgreSQL what was written, and looks for changes of roles
+			e.Add(Effects{Writes: true, Excludes: true, Unbounded: true, Code: true})
 		}
 	}
 	if slices.ContainsFunc(c.functions, func(f *Function) bool { return f.Volatility == Immutable && f.Sets != nil }) {
@@ -40,9 +47,28 @@ func (c *Catalog) unseenEffects() (e Effects) {
 	return e
 }
 
-// refusingBody is for a function that no backend may run, whoever calls it.
-func (f *Function) refusingBody() string {
-	refusal := "sluice.refuse(" + sqltext.Literal("a function that "+f.whole.Unshared+" cannot run on a shard") + ", " + sqltext.Literal(stateHint) + ");"
+// barred returns the functions that no backend may run, whoever calls them, and why. Each would be refused in any statement that named it.
+func (c *Catalog) barred() map[*Function]string {
+	unseen, why := map[*Function]bool{}, map[*Function]string{}
+	for _, f := range c.unseenFunctions() {
+		unseen[f] = true
+	}
+	maps.Copy(unseen, c.runFrom(func(f *Function) bool { return unseen[f] }, func(*Function) bool { return false }))
+	for _, f := range c.functions {
+		switch {
+		case f.layout == nil:
+		case f.whole.Unshared != "":
+			why[f] = f.whole.Unshared
+		case unseen[f] && f.Reach == Unknown && !f.ChangesSchema && (f.Writes || f.whole.Dynamic != ""):
+			why[f] = "may write another shard's rows"
+		}
+	}
+	return why
+}
+
+func (f *Function) refusingBody(why string) string {
+	hint := "Send that statement from the client, and call the function from no index, check or statistics."
+	refusal := "sluice.refuse(" + sqltext.Literal("a function that "+why+" cannot run on a shard") + ", " + sqltext.Literal(hint) + ");"
 	if f.Language == "sql" { // its last statement must still fit its result
 		return "SELECT " + refusal + f.whole.Text()
 	}

@@ -110,6 +110,21 @@ func TestFoldedCodeCannotChangePreparedStatements(t *testing.T) {
 	clerk.Want("0|t", "SELECT count(*), pg_try_advisory_xact_lock(74) FROM bait")
 }
 
+func TestFoldedCodeChangesNoShardAlone(t *testing.T) {
+	clerk := openFolded(t, "NULL")
+	defer clerk.Run("DROP STATISTICS folds")
+	clerk.RunEach("CREATE TABLE copies AS SELECT 0 AS n; CREATE TABLE lure AS SELECT generate_series(1, 8) AS v", "DROP STATISTICS folds",
+		"SELECT create_reference_table('copies'), create_distributed_table('lure', 'v')", "CREATE STATISTICS folds ON (v + zero()) FROM lure")
+	// DDL keeps the first from making calls.
+	for _, body := range []string{"IF false THEN DROP TABLE nothing; END IF; UPDATE c" + schemaOf(t) + ".copies SET n = 1", "ALTER ROLE CURRENT_USER PASSWORD 'other'"} {
+		clerk.Run("CREATE OR REPLACE FUNCTION turn() RETURNS void LANGUAGE plpgsql AS $$ BEGIN " + body + "; END $$")
+		clerk.Fails("0A000", "DELETE FROM lure WHERE v = 1", "DO 'BEGIN DELETE FROM lure WHERE v = 2; END'")
+		clerk.Run("BEGIN")
+		clerk.Fails("0A000", "SELECT count(*) FROM lure")
+		clerk.Run("ROLLBACK")
+	}
+}
+
 // Until a table is placed, a backend runs dynamic SQL that nobody has read.
 func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1})
@@ -136,8 +151,12 @@ func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
 		s.Run("DROP TABLE t; DROP TYPE IF EXISTS span; ALTER FUNCTION leave IMMUTABLE")
 	}
 
+	s.Run(`CREATE TABLE t AS SELECT 1 AS v; CREATE STATISTICS folds ON (v + leave()) FROM t;
+		CREATE OR REPLACE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN PERFORM public.run('ALTER ROLE sluice SET work_mem = 999'); RETURN 0; END $$`)
+	s.Fails("0A000", "DELETE FROM t WHERE v = 2")
+
 	// This gets past the guard of EXECUTE, while the statement is being planned.
-	s.Run(`CREATE TABLE t AS SELECT 1 AS v; CREATE STATISTICS folds ON (v + leave()) FROM t; CREATE OR REPLACE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS
+	s.Run(`CREATE OR REPLACE FUNCTION leave() RETURNS int LANGUAGE plpgsql IMMUTABLE AS
 		$$ BEGIN PERFORM public.run('DO $do$ BEGIN EXECUTE ''DEALLO'' || ''CATE ALL''; END $do$'); RETURN 0; END $$`)
 	for range 3 {
 		s.Want("1", read)

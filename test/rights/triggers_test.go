@@ -23,12 +23,16 @@ func TestNoCodeWritesPastAnothersTriggers(t *testing.T) {
 	s.admin.RunEach("SELECT create_distributed_table('lent', 'id')", "ALTER TABLE lent ADD UNIQUE (v)")
 	s.tenant.Fails("0A000", "UPDATE own SET id = id + 100")
 
-	for table, code := range map[string]string{"defines": "COMMENT ON TABLE public.own IS 'on one shard'", "deletes": "DELETE FROM public.own",
+	for table, code := range map[string]string{"stores": "PERFORM lo_create(0)", "deletes": "DELETE FROM public.own",
 		"rounds": "SET LOCAL extra_float_digits = -10", "skips": "SET sluice.arriving = off"} {
 		fill(table, code)
 		s.tenant.Run("SELECT create_distributed_table('%s', 'id')", table)
 		s.tenant.Fails("0A000", "UPDATE "+table+" SET id = id + 100")
 	}
+
+	// Code with DDL is refused wherever it would run.
+	fill("defines", "COMMENT ON TABLE public.own IS 'on one shard'")
+	s.tenant.Fails("0A000", "SELECT create_distributed_table('defines', 'id')")
 
 	// A trigger is another place for such code, as a row leaves and as it arrives.
 	s.tenant.RunEach("CREATE TABLE eager AS SELECT generate_series(1, 20) AS id; SELECT create_distributed_table('eager', 'id')",
