@@ -11,7 +11,9 @@ import (
 func TestAdvisoryLocksLeaveTheLockTableToOthers(t *testing.T) {
 	s := setUp(t, withTurns)
 	s.Want("5000", "SELECT count(pg_advisory_xact_lock(g)) FROM generate_series(1, 5000) g")
-	for _, call := range []string{"pg_advisory_xact_lock(g)", "pg_try_advisory_xact_lock_shared(g, g)"} {
+	s.Run(`CREATE OR REPLACE FUNCTION lock_anyway(key int) RETURNS void LANGUAGE plpgsql AS
+		'BEGIN PERFORM pg_advisory_xact_lock(key); EXCEPTION WHEN OTHERS THEN NULL; END'`)
+	for _, call := range []string{"pg_advisory_xact_lock(g)", "pg_try_advisory_xact_lock_shared(g, g)", "lock_anyway(g)"} {
 		_, err := s.Try("SELECT count(%s) FROM generate_series(1, 1000000) g", call)
 		if e := testcluster.WantError(t, err, "53200"); !strings.Contains(e.Detail, "for others") {
 			t.Errorf("%s has filled the table: %v", call, err)

@@ -45,6 +45,7 @@ func TestFlowsAreFoundAndGuardsComeOffAgain(t *testing.T) {
 
 func TestOnlyHandlersThatCoverAFaultOfTheDiskPassItOn(t *testing.T) {
 	for body, want := range map[string]int{
+		"BEGIN CASE 'a' WHEN 'b' THEN NULL; WHEN '42000' THEN NULL; END CASE; EXCEPTION WHEN no_data_found THEN END": 0,
 		"BEGIN EXCEPTION WHEN OTHERS THEN END":                                                                                 1,
 		"BEGIN EXCEPTION WHEN unique_violation THEN NULL; END":                                                                 0,
 		"BEGIN EXCEPTION WHEN unique_violation THEN WHEN no_data_found OR SQLSTATE '58030' THEN WHEN others THEN END":          2,

@@ -17,6 +17,7 @@ var uncatchables = []uncatchable{
 			`IF pg_catalog.texteq(sluice_schema, 'sluice') THEN RAISE; END IF; END; `,
 	},
 	// A fault of one member's disk reaches its node only if nothing catches it. Code that forges this text only fails itself.
+	// sluice.own_text knows this check by its start.
 	{
 		[]string{
 			"others", "system_error", "'58000'", "io_error", "'58030'", "undefined_file", "'58P01'", "internal_error", "'XX000'", "data_corrupted", "'XX001'",
@@ -54,6 +55,8 @@ func (r flowReader) handlerAt(i int) (conditions []string, then int) {
 	for then = i; then == i || r.is(then, "or"); then += 2 {
 		if r.is(then+1, "sqlstate") {
 			then++
+		} else if !r.at(then + 1).Name {
+			return nil, 0
 		}
 		conditions = append(conditions, r.at(then+1).Text)
 	}

@@ -18,14 +18,14 @@ CREATE FUNCTION sluice.backend_session_try_shared(integer, integer) RETURNS bool
 CREATE FUNCTION sluice.lock_table_size() RETURNS bigint LANGUAGE sql STABLE
   RETURN current_setting('max_locks_per_transaction')::bigint * (current_setting('max_connections')::bigint + current_setting('max_prepared_transactions')::bigint);
 
--- It gives true, or fails a backend that has a quarter of that table, or far more than its share of a table that is half full.
+-- It gives true, or fails a backend whose advisory locks take a quarter of that table. So it does one with twice what
+-- a session may hold, once all take half. No handler may catch that and go on, so it is the node that makes it 53200.
 CREATE FUNCTION sluice.leaves_locks() RETURNS boolean LANGUAGE plpgsql PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM FROM (SELECT count(*) AS total, count(*) FILTER (WHERE pid = sluice.backend_pid() AND locktype = 'advisory') AS own FROM pg_lock_status()) locks
-    WHERE own > sluice.lock_table_size() / 4 OR own > 4 * current_setting('max_locks_per_transaction')::bigint AND total > sluice.lock_table_size() / 2;
+  PERFORM FROM (SELECT count(*) AS total, count(*) FILTER (WHERE pid = sluice.backend_pid()) AS own FROM pg_lock_status() WHERE locktype = 'advisory') locks
+    WHERE own > sluice.lock_table_size() / 4 OR own > 2048 AND total > sluice.lock_table_size() / 2;
   IF FOUND THEN
-    RAISE out_of_memory USING MESSAGE = 'out of shared memory', DETAIL = 'These advisory locks would leave too little of the lock table for others.',
-      HINT = 'You might need to increase max_locks_per_transaction.';
+    RAISE assert_failure USING SCHEMA = 'sluice', CONSTRAINT = 'lock table', MESSAGE = 'too many advisory locks';
   END IF;
   RETURN true;
 END $$;

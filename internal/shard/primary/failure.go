@@ -31,6 +31,8 @@ func classify(err error) *core.Failure {
 		return lostConnection()
 	case e.Code == "40001" || e.Code == "40P01" || e.Code == "P0004" && e.SchemaName == "sluice" && e.ConstraintName == "restart":
 		return core.Restart(shardwire.Conflict, e.Message)
+	case e.Code == "P0004" && e.SchemaName == "sluice" && e.ConstraintName == "lock table":
+		e = errLockTable()
 	case e.Code == "53300" || strings.HasPrefix(e.Code, "57P") || lostStatement(e) || lostHolder(e):
 		return core.Restart(shardwire.Unavailable, e.Message)
 	case postgres.IsDamage(e.Code, e.File, e.Message):

@@ -17,15 +17,15 @@ import (
 
 const lockTablePoll = time.Second
 
-// selectHog gives the backend with the most locks, if nine tenths of the table's least size are in use.
+// selectHog gives the backend with the most locks, if the table is nine tenths full. It has room for two holders of each object.
 const selectHog = `
-	WITH held AS (SELECT pid, count(*) AS locks FROM pg_lock_status() WHERE NOT fastpath GROUP BY pid)
-	SELECT pid FROM held WHERE pid IS NOT NULL AND locks > 4 * current_setting('max_locks_per_transaction')::int
-		AND (SELECT sum(locks) FROM held) > sluice.lock_table_size() * 0.9 ORDER BY locks DESC LIMIT 1`
+	WITH locks AS MATERIALIZED (SELECT pid, relation FROM pg_lock_status() WHERE NOT fastpath)
+	SELECT pid FROM locks WHERE pid IS NOT NULL AND (SELECT greatest(count(*) / 2, count(*) - count(relation) + count(DISTINCT relation)) FROM locks) > sluice.lock_table_size() * 0.9
+	GROUP BY pid ORDER BY count(*) DESC LIMIT 1`
 
 func errLockTable() *sqlerr.Error {
 	e := sqlerr.New("53200", "out of shared memory")
-	e.Detail, e.Hint = "The shard's lock table is nearly full, and this transaction has the most locks.", "You might need to increase max_locks_per_transaction."
+	e.Detail, e.Hint = "This transaction would leave too little of the shard's lock table for others.", "You might need to increase max_locks_per_transaction."
 	return e
 }
 
@@ -59,7 +59,7 @@ func (t *term) stopHog(pid int) {
 	t.mu.Lock()
 	defer t.unlock()
 	switch b := t.byPID[pid]; {
-	case b == nil || !b.lasts || b.evicted:
+	case b == nil || !b.lasts || b.evicted || t.core.Standing(&b.Branch).Keeper:
 	case !b.hogged:
 		b.hogged = true
 		b.owesLocks.Store(true)

@@ -78,6 +78,10 @@ DROP TABLE words
 CREATE FUNCTION plain(key int, since timestamptz) RETURNS timestamptz LANGUAGE plpgsql AS $$ DECLARE r t; v timestamptz := since + interval '1 day'; BEGIN
  SELECT * INTO r FROM t WHERE k = key; SELECT max(stamp) INTO v FROM t WHERE k = key; r.stamp := coalesce(v, now()); RETURN date_trunc('day', r.stamp); END $$
 SELECT prosrc FROM pg_proc WHERE oid = 'plain'::regproc
+-- So does a handler, as far as clients can see.
+CREATE FUNCTION careful(code text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN CASE code WHEN '1' THEN RETURN 1 / 0; WHEN '42000' THEN RETURN 'a branch'; END CASE;
+ EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$
+SELECT careful('1'), careful('42000'), prosrc, pg_get_functiondef(oid) FROM pg_proc WHERE oid = 'careful'::regproc
 -- A check with a guard still merges with its parent's.
 CREATE TABLE parent (w text CONSTRAINT timed CHECK ((w::event).at IS NOT NULL))
 CREATE TABLE child (CONSTRAINT timed CHECK ((w::event).at IS NOT NULL)) INHERITS (parent)
