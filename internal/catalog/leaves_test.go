@@ -54,6 +54,7 @@ var excuses = map[string]string{
 	// These are on Sluice's own tables, the catalogs or sequences.
 	"pg_sluice.bind_stored builds a statement":     "it updates a catalog",
 	"sluice.mend_expressions builds a statement":   "likewise",
+	"pg_sluice.stored_trees builds a statement":    "it reads one",
 	"sluice.become_shard builds a statement":       "it calls Sluice's functions",
 	"sluice.compile_layout builds a statement":     "it defines Sluice's functions",
 	"sluice.change_ranges builds a statement":      "it writes a key's entries",

@@ -171,3 +171,21 @@ func TestNoRoleChoosesTheValuesThatItDraws(t *testing.T) {
 	s.tenant.Fails("42501", "SELECT current_setting('krb_server_keyfile')")
 	s.admin.Want("400|t", "SELECT count(DISTINCT id), max(id) < 1000000 FROM t")
 }
+
+// PostgreSQL would read the second field as a text of 500 MB, and crash.
+func TestNoFieldIsAlteredUnderAConstant(t *testing.T) {
+	s := newScene(t, testcluster.Options{}).tenant
+	s.Run("CREATE TYPE pair AS (a int, b int, c varchar); CREATE TYPE box_of AS (pairs pair[]); CREATE TABLE t (a int, b int); CREATE VIEW unset AS SELECT NULL::pair IS NULL")
+	for _, holder := range [][2]string{
+		{"VIEW v AS SELECT ('(1,2000000000,)'::pair).a", "VIEW v"},
+		{"FUNCTION f(b box_of DEFAULT '(\"{\"\"(1,2000000000,)\"\"}\")') RETURNS int RETURN 1", "FUNCTION f"},
+		{"INDEX i ON t ((a + ('(1,2000000000,)'::pair).a))", "INDEX i"},
+	} {
+		s.Run("CREATE " + holder[0])
+		s.Fails("0A000", "ALTER TYPE pair ALTER ATTRIBUTE b TYPE text")
+		s.RunEach("ALTER TYPE pair ADD ATTRIBUTE d text", "ALTER TYPE pair DROP ATTRIBUTE d", "DROP "+holder[1])
+	}
+	s.Run("CREATE FUNCTION f(r t DEFAULT '(1,2000000000)', p pair DEFAULT '(1,2,x)') RETURNS text RETURN (p).a")
+	s.Fails("0A000", "ALTER TABLE t ALTER b TYPE text")
+	s.RunEach("ALTER TYPE pair ALTER ATTRIBUTE c TYPE text", "DROP FUNCTION f", "ALTER TYPE pair ALTER ATTRIBUTE b TYPE text", "ALTER TABLE t ALTER b TYPE text")
+}

@@ -26,6 +26,9 @@ func TestAnUpgradeClosesTheHolesOfTheSixthRelease(t *testing.T) {
 
 	s := c.Session(t, 0)
 	s.Want("1", "SELECT count(*) FROM sessions WHERE pid = pg_backend_pid()")
+	// pg_dump prints the rights that differ from these, and no other server could restore them.
+	s.Want("", `SELECT typname FROM pg_type t LEFT JOIN pg_init_privs ON (objoid, classoid) = (t.oid, t.tableoid)
+		WHERE typnamespace = 'sluice'::regnamespace AND typacl IS DISTINCT FROM initprivs`)
 	s.Run("SET ROLE tenant")
 	s.Fails("42501", "TABLE roles", "TABLE relabelled", "SELECT sluice.declared_roles()")
 	s.Fails("42883", "SELECT sluice.declared_roles((forged()).who)")

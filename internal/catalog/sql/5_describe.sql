@@ -419,6 +419,9 @@ BEGIN
   IF beyond AND written && '{pg_type, pg_enum, pg_constraint}' THEN
     types := types || ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND (searches OR age(xmin) <= 0 OR typtype IN ('e', 'd')));
   END IF;
+  IF 'pg_attribute'::regclass = ANY (written) AND scope <> 'anew' THEN
+    PERFORM pg_sluice.keep_constants(types);
+  END IF;
   -- A label, or what calls a function unnamed, changes no row of the function's own.
   IF beyond AND written && '{pg_seclabel, pg_operator, pg_cast, pg_aggregate, pg_constraint}' THEN
     functions := ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384);

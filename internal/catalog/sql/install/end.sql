@@ -46,6 +46,7 @@ END $$;
 WITH own AS (
   SELECT oid AS object, tableoid AS class, proacl AS acl FROM pg_proc WHERE oid < 16384 OR pronamespace = 'sluice'::regnamespace
   UNION ALL SELECT oid, tableoid, relacl FROM pg_class WHERE oid < 16384 OR relnamespace = 'sluice'::regnamespace
+  UNION ALL SELECT oid, tableoid, typacl FROM pg_type WHERE typnamespace = 'sluice'::regnamespace
 ), changed AS (
   UPDATE pg_init_privs SET initprivs = acl FROM own WHERE (objoid, classoid, objsubid) = (object, class, 0) AND initprivs <> acl
 )
