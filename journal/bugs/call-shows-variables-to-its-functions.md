@@ -10,6 +10,6 @@ Found by a model looking for siblings of [gathered rows in a step's text](step-t
 
 **Fix.** A call's values go the way of gathered rows, through `sluice.step_value`. PostgreSQL copies a parameter for each use, so each value joins the smallest of the eight, and a large one stays alone. A Bind for a call ends with `sluice.hush`.
 
-**Cost.** Two calls of small functions for each variable of a step, and one for each Bind.
+**Cost.** Two calls of small functions for each variable of a step, and one for each Bind. On a saturated machine, the best of 600 runs of a call on two shards with 3 variables took 3.4 ms in 0.6.0 and 3.6 ms now. With 500 variables, the best of 80 went from 11.2 to 15.0 ms.
 
 **Tests.** `TestAFunctionCannotReadItsCallersVariables` in `test/calls`, and `TestALargeVariableIsCopiedOnlyForItself` in `internal/shard/callback`.

@@ -192,9 +192,12 @@ func TestRightsOnTemporaryObjectsEndNoImport(t *testing.T) {
 // The last release stored such functions as they were written, so its import has no excuse for what an upgrade adds.
 func TestFunctionsThatLockPassAfterAnUpgrade(t *testing.T) {
 	m, _, cluster := start(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION in_sql() RETURNS void LANGUAGE sql AS 'TRUNCATE t';
-		CREATE FUNCTION in_plpgsql() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK t; TRUNCATE t; END'`, "")
+		CREATE FUNCTION in_plpgsql() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK t; TRUNCATE t; END';
+		CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'`, "")
 	m.pause()
-	cluster.Run(`UPDATE sluice_import.state SET script = (script::jsonb #- '{Built,function public.in_sql()}' #- '{Built,function public.in_plpgsql()}')::json`)
+	cluster.Run(`UPDATE sluice_import.state SET script = (script::jsonb #- '{Built,function public.in_sql()}' #- '{Built,function public.in_plpgsql()}'
+		#- '{Built,function public.run(pg_catalog.text)}')::json`)
+	cluster.Want("0", "SELECT strpos(script::jsonb ->> 'Built', 'public.run') FROM sluice_import.state")
 	m.must("--switch")
 	cluster.Run("CREATE OR REPLACE FUNCTION in_sql() RETURNS void LANGUAGE sql AS 'LOCK t'")
 	m.fails("--back", "public.in_sql() has another definition")

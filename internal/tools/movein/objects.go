@@ -3,7 +3,9 @@ package movein
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,13 +13,24 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 )
 
 //go:embed objects.sql
 var objectsSQL string
 
 // object is a row of objects.sql. The zero value is one that a side lacks.
-type object struct{ Name, Rights, Definition string }
+type object struct {
+	// Definition is a hash. Guarded has its text if that is a function's with guards.
+	Name, Rights, Definition, Guarded string
+}
+
+// guards reports whether o is another object with nothing but guards added. An upgrade can change those during an import.
+func (o object) guards(other object) bool {
+	hash := sha256.Sum256([]byte(routine.Unguarded(o.Guarded)))
+	return o.Guarded != "" && base64.StdEncoding.EncodeToString(hash[:]) == other.Definition
+}
 
 // objects returns what the old server and the cluster have under each name.
 func (j *job) objects(ctx context.Context) (map[string][2]object, error) {
@@ -95,7 +108,7 @@ func difference(old, cluster object, built [2]string) string {
 		return "is on the cluster alone"
 	case old.Rights != cluster.Rights:
 		return fmt.Sprintf("has the owner, state and rights %q on the old server, and %q on the cluster", old.Rights, cluster.Rights)
-	case old.Definition != cluster.Definition && !excused:
+	case old.Definition != cluster.Definition && !excused && !cluster.guards(old):
 		return "has another definition on the cluster"
 	}
 	return ""

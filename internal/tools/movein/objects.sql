@@ -49,5 +49,5 @@ named (name, owner, acl, state, definition) AS (
 SELECT name, concat_ws(' ', (SELECT r.name FROM roles r WHERE r.oid = owner), state, ARRAY(
     SELECT DISTINCT concat(r.name, ' ', privilege_type, CASE WHEN is_grantable THEN '*' END) COLLATE "C"
     FROM aclexplode(nullif(acl, '{}')) JOIN roles r ON r.oid = grantee WHERE privilege_type <> 'MAINTAIN' ORDER BY 1)),
-  encode(sha256(convert_to(coalesce(definition, ''), 'UTF8')), 'base64')
+  encode(sha256(convert_to(coalesce(definition, ''), 'UTF8')), 'base64'), CASE WHEN strpos(definition, '/*sluice*/') > 0 THEN definition ELSE '' END
 FROM named;
