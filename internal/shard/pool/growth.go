@@ -42,7 +42,7 @@ func (p *Pool) mayConnect(t *Ticket, now time.Time, spare float64) bool {
 	waited := now.Sub(t.since)
 	switch {
 	case p.open == p.size:
-		return waited > replaceDelay || now.Sub(p.idle[0].idleSince) > replaceDelay
+		return waited > replaceDelay || now.Sub(p.idle[p.idlest()].idleSince) > replaceDelay
 	case p.busy+p.connecting < eagerBackends:
 		return true
 	case waited < growthDelay:
@@ -74,7 +74,7 @@ func (p *Pool) grow() {
 			return
 		}
 		if p.open == p.size {
-			p.closeIdle(0) // it does not suit
+			p.closeIdle(p.idlest()) // it does not suit
 		}
 		t.covered = true
 		p.startConnecting(t)

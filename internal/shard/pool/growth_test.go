@@ -79,3 +79,13 @@ func TestSeasonedBackendsAreLentFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBackendThatHasIdledLongestIsFoundWhateverItsLoans(t *testing.T) {
+	p := crowdedPool(t)
+	p.offerNew(history{}, seasoned)
+	forgotten := p.offerNew(history{}, 10)
+	p.offerNew(history{}, 0)
+	if forgotten.idleSince = time.Now().Add(-time.Hour); p.idle[p.idlest()] != forgotten {
+		t.Errorf("it is taken to be number %d", p.idlest())
+	}
+}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -56,11 +57,11 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		}
 		if b.history.outdated(d.Schema) {
 			p.closeIdle(i)
-		} else if f := b.fit(d); f > bestFit || f == bestFit && f != unfit && b.loans > best.loans {
+		} else if f := b.fit(d); f > bestFit {
 			best, bestFit = b, f
 		}
 		mayFindOwn := private > 0 && d.Session != 0
-		if bestFit == own || bestFit == sameSettings && best.loans == seasoned && !mayFindOwn {
+		if bestFit == own || bestFit == sameSettings && !mayFindOwn {
 			break
 		}
 	}
@@ -73,6 +74,11 @@ func (p *Pool) takeIdle(d Demand) *Backend {
 		p.growAhead(d.Profile)
 	}
 	return best
+}
+
+// idlest returns the place of the backend that has been idle longest.
+func (p *Pool) idlest() int {
+	return slices.Index(p.idle, slices.MinFunc(p.idle, func(a, b *Backend) int { return a.idleSince.Compare(b.idleSince) }))
 }
 
 func (p *Pool) removeIdle(i int) {
@@ -102,7 +108,11 @@ func (p *Pool) offer(b *Backend) {
 		p.open--
 	} else {
 		b.idleSince = time.Now()
-		p.idle = append(p.idle, b)
+		at := len(p.idle)
+		if b.loans < seasoned {
+			at = sort.Search(at, func(i int) bool { return p.idle[i].loans > b.loans })
+		}
+		p.idle = slices.Insert(p.idle, at, b)
 		for _, t := range p.waiting[:min(len(p.waiting), 2*maxConnecting)] { // those that grow may look at
 			if b.fit(t.Demand) != unfit {
 				t.outbid = b.idleSince

@@ -22,7 +22,7 @@ type Pool struct {
 	size     int
 
 	mu         sync.Mutex
-	idle       []*Backend // most recently used last
+	idle       []*Backend // by their loans, and then most recently used last
 	private    int        // how many of those are private
 	waiting    []*Ticket
 	answered   []*Ticket // to be told once mu is released
@@ -165,8 +165,8 @@ func (p *Pool) Retire() {
 func (p *Pool) Shrink() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.idle) > max(1, p.size/warmShare) && time.Since(p.idle[0].idleSince) > idleLimit {
-		p.closeIdle(0)
+	for len(p.idle) > max(1, p.size/warmShare) && time.Since(p.idle[p.idlest()].idleSince) > idleLimit {
+		p.closeIdle(p.idlest())
 	}
 }
 
