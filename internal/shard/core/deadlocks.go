@@ -15,6 +15,8 @@ import (
 const (
 	firstSearch   = 10 * time.Millisecond
 	slowestSearch = 500 * time.Millisecond
+	// Hundreds may queue for one hot row. Those behind the first repeat theirs this much less often. See journal/far-machines.md.
+	queuedSlower = 4
 	// slowestInspection bounds how long a statement may have waited for a lock before that is known.
 	slowestInspection = 100 * time.Millisecond
 )
@@ -25,9 +27,9 @@ type search struct {
 	blockers []*Branch
 	// snapshotsBelow is that of the last Inspection.
 	snapshotsBelow timestamp.Timestamp
-	// next is when to search again.
-	next time.Duration
-	last shardwire.Probe
+	// next is when to search again, and nextQueued when to do so if others are ahead in a row's queue.
+	next, nextQueued time.Duration
+	last             shardwire.Probe
 }
 
 // watch looks after a running Job, at its alarm or when it is cancelled.
@@ -103,10 +105,12 @@ func (c *Core) preparedBlockers(b *Branch) (blockers []*Branch) {
 
 // search starts a search for a cycle through b's wait, if one is due.
 func (c *Core) search(b *Branch) {
-	if c.now < b.search.next {
+	behind := b.wait.On.Kind == waits.Row && c.waits.Queue(b.wait.On)[0] != &b.wait
+	if c.now < b.search.next || behind && c.now < b.search.nextQueued {
 		return
 	}
-	b.search.next = c.now + min(max((c.now-b.since)/2, firstSearch), slowestSearch)
+	pause := min(max((c.now-b.since)/2, firstSearch), slowestSearch)
+	b.search.next, b.search.nextQueued = c.now+pause, c.now+queuedSlower*pause
 	r := b.Request
 	alone := r.Flags.Has(shardwire.Starting) && (r.Then == shardwire.Commit || len(r.Statements) == 0)
 	// One that holds nothing closes no cycle. If it is next, its probe still urges the holder on.

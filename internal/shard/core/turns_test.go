@@ -65,3 +65,23 @@ func TestABriefTurnEndsWithItsStatement(t *testing.T) {
 	holder.send(shardwire.Request{}, update(1)).run()
 	stranger.run().expect(shardwire.None)
 }
+
+func TestThoseBehindTheFirstInAQueueProbeSeldom(t *testing.T) {
+	probes := func(waiters int) int {
+		r := newRig(t, 64)
+		r.client().send(shardwire.Request{}, update(1)).run()
+		for range waiters {
+			r.client().send(shardwire.Request{}, update(1))
+		}
+		if r.probes != waiters {
+			t.Errorf("%d new waits began %d searches", waiters, r.probes)
+		}
+		for range 1000 {
+			r.pass(firstSearch)
+		}
+		return r.probes
+	}
+	if first, all := probes(1), probes(11); all-first < 10*3 || all-first > 10*first/2 {
+		t.Errorf("the first sent %d probes, and ten more %d", first, all-first)
+	}
+}
