@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/stall"
 )
 
@@ -146,6 +148,9 @@ func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 	background.Go(func() { stop(nodes.Run(links)) })
 	background.Go(func() { _ = clock.Run(links) }) // it returns only nil
 	cores.TakeSeats()
+	if !slices.ContainsFunc(cfg.MetaAddrs, socket.IsLoopback) {
+		defer cores.Outweigh()()
+	}
 	background.Go(func() { cores.Follow(links) })
 	background.Go(func() { stall.Watch(links, stall.Subject{Work: committed}) })
 	slog.Info("waiting for the meta nodes and a shard", "meta", cfg.MetaAddrs)
@@ -160,6 +165,7 @@ func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 
 	admission := admit.NewGate(budget, cluster.Count(), cfg.AdmissionDelay)
 	admission.ShareWith(func() int { return len(nodes.Current().Gateways) })
+	admission.SetDistance(cluster.Far)
 	admission.Locate(cluster.Machine)
 	background.Go(func() { limitMemory(links, baseMemory+uint64(budget.Size()), admission) })
 	txns := txn.NewManager(txn.Config{Shards: cluster, Oracle: clock, Budget: budget, Gate: admission, SlowestExport: cfg.SlowestExport})

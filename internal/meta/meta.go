@@ -19,6 +19,7 @@ import (
 	"github.com/sluicedb/sluice/internal/meta/oracle"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/secret"
+	"github.com/sluicedb/sluice/internal/socket"
 )
 
 // MaxShards is the most shards that a cluster can have.
@@ -106,6 +107,9 @@ func Run(ctx context.Context, c Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	go cores.Follow(ctx)
+	if !socket.IsLoopback(c.Addr) { // as much as a gateway on the same machine
+		defer cores.Outweigh()()
+	}
 	group.Go(func() error { return link.Serve(ctx, listener, c.Secret, mux) })
 	group.Go(func() error { return node.Run(ctx) })
 	group.Go(func() error { return records.Run(ctx, c.Addr) })

@@ -184,7 +184,7 @@ func (n *node) live(ctx context.Context, install postgres.Install, home *home) (
 	}
 	options := postgres.Options{
 		Install: install, Database: "sluice", Dir: filepath.Join(n.Dir, "postgres"), Secret: n.Secret, Shard: n.Shard, Name: topology.LinkName(n.Shard, n.Name),
-		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !postgres.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
+		Listen: n.listenAddr(n.PostgresAddr), Encrypt: !socket.IsLoopback(n.PostgresAddr), Replicated: layout.Replicas > 1, Splittable: true,
 		SharedBuffers: n.sharedBuffers(layout), MaxWALMB: n.MaxWALMB, Archived: n.Archive != "", MaxConnections: (1+core.KeepersPerBackend)*n.MaxBackends + ownBackends, Settings: n.Settings,
 		Guarded: !n.Unguarded, NeedsBounds: layout.Replicas > 1, CatchesUp: n.catchesUp, Hears: n.hears, Extensions: n.Extensions,
 	}

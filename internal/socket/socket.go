@@ -52,10 +52,13 @@ func Wrap(conn net.Conn) net.Conn {
 	}
 	c := &Conn{Conn: conn, raw: raw}
 	c.read.attempt = func(fd uintptr) bool { return c.read.call(syscall.SYS_RECVFROM, fd, 0) }
+	remote := isRemote(conn)
 	c.write.attempt = func(fd uintptr) bool {
 		ready := c.write.call(syscall.SYS_SENDTO, fd, syscall.MSG_NOSIGNAL)
 		if !ready {
 			c.mayBlock()
+		} else if remote {
+			delayAcks(fd)
 		}
 		return ready
 	}

@@ -61,6 +61,7 @@ type Gate struct {
 	maxDelay time.Duration
 	bounds   bounds
 	gateways func() int
+	far      func() bool
 	machine  func(shard int) int
 	// after is time.AfterFunc, tell a send and strain the process's own, but for tests.
 	after  func(time.Duration, func())
@@ -90,6 +91,9 @@ func NewGate(budget *boundary.Budget, shards int, maxDelay time.Duration) *Gate 
 // ShareWith takes a function that counts the cluster's gateways. It must come before any other call.
 func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
 
+// SetDistance takes a function that tells whether the shards are far away. It must come before any other call.
+func (g *Gate) SetDistance(far func() bool) { g.far = far }
+
 // Locate takes a function that numbers the shards' machines, from zero. It must come before any other call.
 // Without it, each shard has a machine to itself.
 func (g *Gate) Locate(machine func(shard int) int) {
@@ -110,6 +114,7 @@ func (g *Gate) NewBulk() *Gate {
 func newGate(budget *boundary.Budget, shards int, maxDelay time.Duration, b bounds) *Gate {
 	g := &Gate{budget: budget, maxDelay: maxDelay, bounds: b, shards: lines{first: b}, machines: lines{first: b}}
 	g.gateways, g.machine = func() int { return 1 }, func(shard int) int { return shard }
+	g.far = func() bool { return false }
 	g.after = func(d time.Duration, f func()) { time.AfterFunc(d, f) }
 	g.tell = func(to chan error, verdict error) { to <- verdict }
 	g.strain = strain.Now
@@ -123,6 +128,9 @@ func (g *Gate) machineOf(shard int) *line { return g.machines.at(g.machine(shard
 // fitBounds follows the number of gateways, and of each machine's shards.
 func (g *Gate) fitBounds() {
 	each := g.bounds.sharedBy(g.gateways())
+	if g.far() {
+		each = each.fromAfar()
+	}
 	for _, m := range g.machines.all() {
 		m.shards = 0
 	}

@@ -126,3 +126,24 @@ func TestAWaiterCanLeaveFromAnyQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestCongestionLeavesMoreInFlightToShardsThatAreFarAway(t *testing.T) {
+	for far, want := range map[bool]int{false: 32, true: 48} {
+		simulate(t, 4, func(t *testing.T, w *world) {
+			w.gate.SetDistance(func() bool { return far })
+			w.gate.Locate(func(int) int { return 0 })
+			var place Place
+			for range 200 {
+				w.gate.Enter(&place, 0, Holding)
+				for _, trip := range []time.Duration{time.Millisecond, time.Second} {
+					w.gate.Report(0, Sample{Trip: trip, Strain: strain.Saturated})
+				}
+				w.sleep(5 * time.Millisecond)
+				place.Leave()
+			}
+			if limit := w.gate.machineOf(0).limit; limit != want {
+				t.Errorf("the limit is %d where far is %v", limit, far)
+			}
+		})
+	}
+}

@@ -33,6 +33,14 @@ func (b bounds) sharedBy(gateways int) bounds {
 	return b
 }
 
+// fromAfar returns the bounds for shards that are far away. Those in flight then spend much of their time on the
+// way, and with no more of them the shards would stand partly idle. See journal/far-machines.md.
+func (b bounds) fromAfar() bounds {
+	b.floor += b.floor / 2
+	b.rest = max(b.rest, b.floor)
+	return b
+}
+
 // forMachine returns the bounds for a machine with that many shards. With fewer in flight, each wake-up there would
 // find less to do, and cost more for it. But ever more shards add no processors. See journal/machine-windows.md.
 func (b bounds) forMachine(shards int) bounds {

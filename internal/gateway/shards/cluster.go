@@ -54,6 +54,7 @@ type peer struct {
 	verdict verdict
 	conduct conduct
 	machine atomic.Int32
+	far     atomic.Bool
 }
 
 // Cluster is a gateway's view of the shards.
@@ -68,6 +69,8 @@ type Cluster struct {
 	// unserved counts pulses, so that time for which the gateway was paused does not count.
 	unserved   atomic.Int64
 	straggling atomic.Bool
+	far        atomic.Bool
+	spacing    link.Spacing
 
 	mu    sync.Mutex
 	clock timestamp.Timestamp
@@ -232,6 +235,9 @@ func (c *Cluster) install(shard int, lane Lane, old, l *Link) {
 	// Checking after the store leaves no gap in which Run could miss the link.
 	if !c.peer(shard).links[lane].CompareAndSwap(old, l) || c.deposed(shard, l) {
 		l.Close()
+	} else if lane == Short {
+		l.SpaceBy(&c.spacing)
+		c.noteDistance(shard, l.Distance())
 	}
 }
 

@@ -5,15 +5,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/link"
 	"github.com/sluicedb/sluice/internal/strain"
 	"github.com/sluicedb/sluice/internal/trace"
 )
 
 // While processors are short, reads that hold nothing and whose clients are in no hurry leave together. They then
 // share a beat, a write on each link, and the waking of a node and a backend. See journal/patience.md.
+// Where the shards are far away, a packet costs more and a trip takes long anyway. So there all that a link carries waits.
 const (
 	convoyEvery = 4 * time.Millisecond
-	// Convoys run during a period if the one before had strain, and enough reads for leastConvoy in each.
+	// Convoys run during a period if the one before had strain, and enough batches for leastConvoy in each.
 	convoyPeriod = 25 * convoyEvery
 	leastConvoy  = 4
 )
@@ -24,9 +26,9 @@ type convoys struct {
 	strained atomic.Bool
 
 	mu sync.Mutex
-	// reads counts those of the period that began then.
+	// batches counts those of the period that began then.
 	began   time.Duration
-	reads   int
+	batches int
 	running bool
 	// next, unless nil, is closed when the next convoy leaves.
 	next chan struct{}
@@ -38,21 +40,36 @@ func (c *convoys) note(level strain.Level) {
 	}
 }
 
+// count notes a batch that could wait, and reports whether convoys run. It needs c.mu.
+func (c *convoys) count(now time.Duration) bool {
+	if lasted := now - c.began; lasted >= convoyPeriod {
+		c.running = c.strained.Swap(false) && c.batches >= leastConvoy*int(lasted/convoyEvery)
+		c.began, c.batches = now, 0
+	}
+	c.batches++
+	return c.running
+}
+
+// spacing is join for a batch that waits in its links. It returns the time between their writes.
+func (c *convoys) spacing(now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.count(now) {
+		return 0
+	}
+	return convoyEvery
+}
+
 // join returns a channel that is closed within convoyEvery, or nil if the read should leave at once.
 func (c *convoys) join(now time.Duration) <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if lasted := now - c.began; lasted >= convoyPeriod {
-		c.running = c.strained.Swap(false) && c.reads >= leastConvoy*int(lasted/convoyEvery)
-		c.began, c.reads = now, 0
-	}
-	if c.reads++; !c.running {
+	if !c.count(now) {
 		return nil
 	}
 	if c.next == nil {
 		c.next = make(chan struct{})
-		// By the wall clock, so that a shard gets all gateways' convoys at once, as far as their clocks agree.
-		time.AfterFunc(convoyEvery-time.Duration(uint64(time.Now().UnixNano())%uint64(convoyEvery)), c.leave)
+		time.AfterFunc(link.UntilTurn(convoyEvery), c.leave)
 	}
 	return c.next
 }

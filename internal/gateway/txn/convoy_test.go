@@ -34,7 +34,7 @@ func TestConvoysRunOnlyUnderStrainAndWithCompany(t *testing.T) {
 		}
 	}
 	c.note(strain.Busy)
-	c.reads = 2 * leastConvoy * int(convoyPeriod/convoyEvery)
+	c.batches = 2 * leastConvoy * int(convoyPeriod/convoyEvery)
 	if c.join(time.Minute) != nil {
 		t.Error("a read waits for the company of a minute ago")
 	}
@@ -57,8 +57,16 @@ func TestOnlyPatientReadsThatHoldNothingJoinAConvoy(t *testing.T) {
 		txn := &Txn{manager: new(Manager), options: attempt.Options{Role: "app"}}
 		batch := Batch{Statements: make([]Statement, 1)}
 		c.change(txn, &batch.Statements[0])
-		if txn.awaitConvoy(&batch); (txn.manager.convoys.reads == 1) != c.joins {
+		if txn.awaitConvoy(&batch); (txn.manager.convoys.batches == 1) != c.joins {
 			t.Errorf("%s: joins is %v", name, !c.joins)
 		}
+	}
+}
+
+func TestLinksAreSpacedOnlyWhileConvoysRun(t *testing.T) {
+	var c convoys
+	c.afterPeriod(0, strain.Busy, convoyEvery/leastConvoy)
+	if busy, later := c.spacing(convoyPeriod), c.spacing(time.Minute); busy != convoyEvery || later != 0 {
+		t.Errorf("writes are %v apart under strain, and %v a minute later", busy, later)
 	}
 }

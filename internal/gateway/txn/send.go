@@ -33,7 +33,11 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	t.chain.extend(time.Since(epoch))
 	t.mu.Unlock()
 	// Each wait comes while the attempt holds the least.
-	t.awaitConvoy(&r.core.Batch)
+	if cluster := t.manager.config.Shards; cluster.Far() {
+		cluster.Space(t.manager.convoys.spacing(t.chain.sentAt))
+	} else {
+		t.awaitConvoy(&r.core.Batch)
+	}
 	err := t.link(&r.core.Batch)
 	if err == nil {
 		err = t.makeWayFor(&r.core.Batch)

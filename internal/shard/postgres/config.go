@@ -16,6 +16,7 @@ import (
 
 	"github.com/sluicedb/sluice/internal/chore"
 	"github.com/sluicedb/sluice/internal/link"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
@@ -101,12 +102,6 @@ func (s Slot) family() string { return fmt.Sprintf("member%d_", s.Member) }
 // standbyName is the application_name of the standbys whose acknowledgements count in a term.
 func standbyName(term uint64) string { return fmt.Sprint("term", term) }
 
-// IsLoopback reports whether host:port is reachable only from its own machine.
-func IsLoopback(addr string) bool {
-	host, _, _ := net.SplitHostPort(addr)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
 func (s *storage) password() string { return s.Secret.Password("replication") }
 
 // endpoint says how to reach another member's PostgreSQL. It has no password, since it shows on command lines and in the log.
@@ -115,7 +110,7 @@ func endpoint(named string) string {
 	host, port, _ := net.SplitHostPort(addr)
 	// Binding SCRAM to the TLS channel proves to each end that the other knows the secret.
 	security := "sslmode=require channel_binding=require"
-	if IsLoopback(addr) {
+	if socket.IsLoopback(addr) {
 		security = "sslmode=disable"
 	}
 	return fmt.Sprintf("host=%s port=%s user=%s dbname=postgres connect_timeout=5 %s", host, port, userFor(name), security)

@@ -71,7 +71,7 @@ func (d *door) admit(conn net.Conn) (net.Conn, *pgproto3.StartupMessage, error) 
 		}
 		return d.admit(socket.SmallRecords{Conn: tls.Server(conn, d.tls)})
 	case *pgproto3.StartupMessage:
-		if !encrypted && !IsLoopback(conn.RemoteAddr().String()) {
+		if !encrypted && !socket.IsLoopback(conn.RemoteAddr().String()) {
 			return conn, nil, errors.New("connections from other machines need TLS")
 		}
 		return conn, first, d.authenticate(conn, encrypted)
