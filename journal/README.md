@@ -144,6 +144,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [full-size](full-size.md) | What bounds Pellbrook's run on separate machines? |
 | | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and how far is the limit? |
+| | [far-machines](far-machines.md) | What does each lever gain at full size, and why do processors idle there? |
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | | [compared-copies](compared-copies.md) | What keeps a reference table's copies equal when the planner is wrong? |

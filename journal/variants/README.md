@@ -21,6 +21,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 | [epochs-by-distance](epochs-by-distance.patch) | The commit that adds it | [epochs](../epochs.md#on-a-slow-network) |
 | [wider-windows](wider-windows.patch), run by its `slots` | 6a0b8132 | [machine-windows](../machine-windows.md#a-target-of-25-ms), [fixed-costs](../fixed-costs.md#a-second-look) |
 | [trip-target-turns](trip-target-turns.patch), which adds the former round-trip target to the next | c95abcc1 | The former target [lost 11%](../where-the-time-goes.md#with-a-round-trip-of-25-ms) |
+| [far-machines-turns](far-machines-turns.patch), with words in `/tmp/turns`, read by its `turns.py` | 284485f5 | [far-machines](../far-machines.md) |
 | [full-size-turns](full-size-turns.patch), with words in `/tmp/turns` | The commit that adds it | None; see [machine-windows](../machine-windows.md) |
 | [full-size-switches](full-size-switches.patch), with words in `XX` | 6706691e | [full-size](../full-size.md) |
 | [open-loop-or-no-nests](open-loop-or-no-nests.patch), with `ALWAYS_OPEN=1` or `NO_NESTS=1` | 961b8715 | [where-the-time-goes](../where-the-time-goes.md) |
