@@ -19,7 +19,7 @@ Any smaller piece of a result waits for the link if over 4 MiB are queued. That 
 
 ## A wrong guess
 
-We took the rest of a row to follow its header at once. But PostgreSQL keeps the last 8 kB in its buffer until it has more to say, and the next row may wait for a lock whose holder waits for a share. No search for deadlocks sees that. So a share lapses if its row is not on the way after a second. Rows that hang so are held beyond the budget, one for each backend at most.
+We took the rest of a row to follow its header at once. But PostgreSQL keeps the last 8 kB in its buffer until it has more to say, and the next row may wait for a lock whose holder waits for a share. No search for deadlocks sees that. So a share lapses if its row is not on the way after a second. A testing model then queued 20 such rows, which lapsed one after another and held a stranger up for 17 s. So one that lacks only those 8 kB lapses after 50 ms. Rows that hang so are held beyond the budget, one for each backend at most.
 
 ## Figures
 

@@ -34,20 +34,23 @@ CREATE VIEW sluice.numbered_columns AS
 WITH RECURSIVE numbered AS (
   SELECT relation, attnum, sequence FROM sluice.column_sequences s
     WHERE EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refobjid, refobjsubid) = ('pg_class'::regclass, sequence, relation, attnum))
-      OR (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (relation, attnum)) = format('nextval(%L::regclass)', sequence::regclass)
+      OR (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (relation, attnum))
+        ~ '^[(]*nextval[(]''([^'']|'''')*''::regclass[)]([)]::[a-z ]+)*$'
   UNION SELECT conrelid, conkey[array_position(confkey, attnum)], sequence FROM numbered JOIN pg_constraint ON confrelid = relation AND attnum = ANY (confkey))
 SELECT relation, attname, sequence FROM numbered n JOIN pg_class c ON c.oid = relation JOIN pg_attribute a ON (attrelid, a.attnum) = (relation, n.attnum)
   JOIN pg_type t ON t.oid = atttypid
 WHERE relkind IN ('r', 'p') AND coalesce(nullif(typbasetype, 0), atttypid) = ANY ('{smallint, integer, bigint, numeric}'::regtype[]);
 
 -- Gives an object for sluice.pass_values, with the last of each sequence's values that this shard stores.
+-- A sequence's very last value was most likely set by hand, and would leave it none to give.
 CREATE FUNCTION sluice.stored_values(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   RETURN (SELECT coalesce(jsonb_object_agg(name, last), '{}') FROM (
     SELECT sequence::regclass::text AS name, CASE WHEN seqincrement > 0 THEN max(stored) ELSE min(stored) END AS last
     FROM sluice.numbered_columns JOIN pg_sequence ON seqrelid = sequence, CAST(sluice.run_as_owner(relation,
-      format('SELECT %s(%I)::bigint::text FROM %s WHERE %2$I BETWEEN %4$s AND %s', CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END, attname, relation::regclass, seqmin, seqmax),
+      format('SELECT %s(%I)::bigint::text FROM %s WHERE %2$I BETWEEN %4$s AND %s', CASE WHEN seqincrement > 0 THEN 'max' ELSE 'min' END, attname, relation::regclass,
+        seqmin + (seqincrement < 0)::int, seqmax - (seqincrement > 0)::int),
       'pg_catalog, pg_temp') AS bigint) AS stored
     GROUP BY sequence, seqincrement) AS found WHERE last IS NOT NULL);
 END $$;

@@ -302,6 +302,9 @@ func (b *Backend) fill() error {
 	case b.start > 0:
 		copy(b.in, unread)
 	}
+	if b.gate != nil && b.nearsEnd(len(unread)) {
+		b.gate.AwaitEnd()
+	}
 	n, err := b.conn.Ask(b.takeUnsent(), b.in[len(unread):])
 	b.start, b.end = 0, len(unread)+n
 	if errors.Is(err, io.EOF) {

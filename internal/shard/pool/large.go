@@ -15,6 +15,8 @@ const LargeMessage = 1 << 20
 type Gate interface {
 	// Enter comes before one is read, and may wait. One that is not wanted is skipped.
 	Enter(kind byte, size int) (wanted bool)
+	// AwaitEnd comes before a wait for its last bytes, which PostgreSQL holds back until it has more to say.
+	AwaitEnd()
 	// Leave follows once the Backend has let go of it.
 	Leave()
 }
@@ -32,6 +34,9 @@ func (b *Backend) passGate(unread []byte, size int) (wanted bool) {
 	}
 	return b.gate == nil || size <= LargeMessage || b.gate.Enter(unread[0], size)
 }
+
+// nearsEnd reports whether what is missing of a large message fits PostgreSQL's own buffer.
+func (b *Backend) nearsEnd(read int) bool { return len(b.in) > LargeMessage && len(b.in)-read <= 8<<10 }
 
 // skip drops what is unread, and so many bytes more.
 func (b *Backend) skip(rest int) error {

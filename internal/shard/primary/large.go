@@ -16,9 +16,9 @@ import (
 const (
 	// largeBytes is that room. A message that is larger takes all of it.
 	largeBytes = 32 << 20
-	// shareTime is how long a message may keep others out before it is sent. PostgreSQL holds
-	// the end of one back until it has the next, which may wait for one of those others' locks.
-	shareTime = time.Second
+	// shareTime is how long a message may keep others out before it is sent, and endTime how long while it lacks
+	// only its end. PostgreSQL holds that back until it has the next, which may wait for one of those others' locks.
+	shareTime, endTime = time.Second, 50 * time.Millisecond
 )
 
 // share is a relay's part of the room.
@@ -60,6 +60,15 @@ func (x *relay) takeShare(size int64) bool {
 	return true
 }
 
+// AwaitEnd implements pool.Gate.
+func (x *relay) AwaitEnd() { x.share.lapseIn(endTime) }
+
+func (s *share) lapseIn(d time.Duration) {
+	if s.lapse != nil {
+		s.lapse.Reset(d)
+	}
+}
+
 // Leave implements pool.Gate.
 func (x *relay) Leave() {
 	if x.share.release != nil {
@@ -98,6 +107,9 @@ func (w *batch) Enter(kind byte, _ int) (wanted bool) {
 	w.metLarge = true
 	return kind != 'D'
 }
+
+// AwaitEnd implements pool.Gate.
+func (*batch) AwaitEnd() {}
 
 // Leave implements pool.Gate.
 func (*batch) Leave() {}

@@ -176,6 +176,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 		return
 	case x.backend.Yields(m):
 		x.share.message = m
+		x.share.lapseIn(shareTime)
 	default:
 		x.rows.add(m)
 	}
