@@ -148,9 +148,14 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, the code of 4b03981b | another machine | 10 min 54 s | 11,900 | `TestARowMovesBackWhileASplitHasLeftItsCopy`, for the race above, whose fix that code lacked |
 | Gate, 6fde4c24 | the same as before, idle | 13 min 57 s | 14,400 | `TestAnUpsertOrLookupMeetsNoStray`, for [a real bug](bugs/upsert-waits-for-others-split.md) |
 | Deep, 6fde4c24 | the same | 21 min 44 s | 21,400 | none |
+| Gate, f770d625 | the same, idle but for compilers | 14 min 30 s | 15,500 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
 The fourth run had nearly the same code as the third, yet every package took 15 to 70% more processor time, even those that only compute. The overlap explains a part at most. The likely cause is the virtual machine's host, which was not checked. So 12 minutes is not yet assured.
 
 The same tests have so taken from 13,100 to 24,600 CPU-seconds, and the product's deadlines do not stretch with that. The runner now compares the batches that have ended with their weights, and fills its lanes that much less, by up to 1.6 times. Whether that prevents failures is not shown.
+
+**Is the machine too full?** The runner reports that work waits for its turn about half of the time. Yet the tests of f770d625 kept only 66% of the processors busy, so those waits are bursts within lanes. Emptier lanes would take the gate over 15 minutes, and would probably have prevented none of the last failures, which were races or the luck of a draw. On cores where work waited 68 to 76% of the time, the 147 tests that were new since 0.6.0 passed, and so did all of the gate's tests of failovers, backups, damage and the feed. Each ran once or twice, which cannot show a rare failure.
+
+Those new tests have no weights. The guess planned 1,590 CPU-seconds for them, and they took 1,860 on those cores. The whole gate took 4% less than planned. New weights would also regroup the tests that share a cluster, so none were recorded.
