@@ -36,6 +36,26 @@ func TestCopiesAreComparedAtTheCommit(t *testing.T) {
 	}
 }
 
+// A read may leave a branch whose snapshot is no longer the transaction's. The sums are on that branch.
+func TestCopiesAreComparedAfterTheSnapshotHasMoved(t *testing.T) {
+	s := setUp(t, withTurns).withHere()
+	other := s.another(1)
+	const add = "UPDATE @t SET n = n + 1 WHERE id = "
+	for write, code := range map[string]string{"UPDATE @t_rates SET rate = rate + 1": "", "UPDATE @t_rates SET rate = @t_here(id)": "0A000"} {
+		for _, before := range []string{add + "@0", "SELECT FROM @t WHERE id = @0; " + add + "@0", "SELECT FROM @t_rates; " + add + "@0; " + add + "@2"} {
+			s.do("BEGIN")
+			s.do(before)
+			other.do(add + "@1")
+			s.do(add + "@1")
+			s.want(write+"; COMMIT", "", code)
+			s.do("ROLLBACK")
+		}
+	}
+	if got := s.wantEqualCopies("sum(p.rate)", "@t_rates"); got != "9" {
+		t.Errorf("the rates add up to %s", got)
+	}
+}
+
 func TestCopiesAreComparedAfterTheirTableHasChanged(t *testing.T) {
 	s := setUp(t, withTurns).withHere()
 	for _, change := range []string{"ALTER id TYPE bigint", "DROP CONSTRAINT @t_rates_pkey", "ADD code text UNIQUE", "ADD n serial PRIMARY KEY", "DROP n"} {

@@ -250,6 +250,9 @@ func (a *Attempt) runsApart(r *Run, s *Statement) bool {
 	if a.level == ReadCommitted {
 		return !s.Blind() && (branch == nil || !branch.held && !slices.Contains(r.wave.gated, branch))
 	}
+	if branch != nil && branch.holds && s.Blind() { // it needs no snapshot, and may ask for what only that backend has
+		return false
+	}
 	if branch == nil || branch.kind == unbegun || branch.kind == imported && branch.base == a.view.at && !a.view.floored() && !a.view.stale {
 		return false
 	}
