@@ -276,16 +276,14 @@ func (t *Txn) RollbackTo(name string) error {
 	return nil
 }
 
-// undoPatience is how long an error waits for other shards to free its savepoint's locks. A slow one goes on by itself.
-const undoPatience = time.Second
-
-// UndoFailed frees the locks that were taken since the innermost savepoint, after an error. RollbackTo or Rollback must follow.
+// UndoFailed frees the locks that were taken since the innermost savepoint, after an error. A slow shard goes on by itself.
+// RollbackTo or Rollback must follow.
 func (t *Txn) UndoFailed(name string) {
 	t.mu.Lock()
 	t.configure()
-	begun := t.core.UndoFailed(name)
+	patience := t.core.UndoFailed(name)
 	t.unlockOwn()
-	for end := time.Now().Add(undoPatience); begun && !t.holds(t.isFree) && time.Now().Before(end); {
+	for end := time.Now().Add(patience); time.Now().Before(end) && !t.holds(t.isFree); {
 		if progress, _ := t.drain(); !progress { // their rows are discarded
 			t.nap(time.Until(end))
 		}

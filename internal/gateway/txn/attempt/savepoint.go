@@ -101,22 +101,25 @@ func (a *Attempt) RollbackTo(name string) error {
 }
 
 // UndoFailed follows an error inside a savepoint. PostgreSQL frees that savepoint's locks at once, so the branches that
-// have not failed begin to roll back too. It reports whether there are any. RollbackTo must still follow.
-func (a *Attempt) UndoFailed(name string) bool {
+// have not failed begin to roll back too. It returns how long the error should wait for that. RollbackTo must still follow.
+func (a *Attempt) UndoFailed(name string) (patience time.Duration) {
 	depth, err := a.savepoints.depthOf(name)
 	if err != nil || a.doomed || a.Busy() {
-		return false
+		return 0
 	}
 	p := a.savepoints.open[depth]
 	keeps := func(s *Stream) bool { return s.failure == nil && s.reached(p) && !s.rewoundTo(p) }
 	// Only RollbackTo ends the cursors that were opened since.
 	streams := func(s *Stream) bool { return s.busy() && s.reached(p) && !s.call.dropped() }
 	if !slices.ContainsFunc(a.streams, keeps) || slices.ContainsFunc(a.streams, streams) {
-		return false
+		return 0
 	}
 	a.failure = cmp.Or(a.failure, error(ErrFailed))
 	a.beginRollback(depth, true)
-	return true
+	if a.stage == quiescing { // a part of the failed statement is still running, and may be blocked
+		return cancelGrace / 10
+	}
+	return rollbackPatience
 }
 
 func (a *Attempt) beginRollback(depth int, early bool) {
