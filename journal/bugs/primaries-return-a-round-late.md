@@ -12,4 +12,6 @@ A trial had the planner itself wait between rounds. But it sees only the transac
 
 **Cost.** A primary that waits makes up to three checkpoints in place of one.
 
+**What is left** (`new-planner-waits-anew`). Shard 0's primary plans, and its successor begins the 30 s anew. On an overloaded machine, nine shards were even after 41 s in one run. In another, one move was still missing after 50 s. Its log was not kept, so that cause is a guess.
+
 **Test.** `TestRoundsShareOneWaitForExports`.
