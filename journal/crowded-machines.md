@@ -1,6 +1,8 @@
 # Why did a statement cost so much more on 64 shards of one machine?
 
-**Mostly because rules that suit eight shards were wrong for 64.** Twelve small gateways reserved twelve of 26 processors. The 128 standbys preempted everything else. And each member's chores were a share of a processor, where 7.4 members had to share one.
+**Partly because rules that suit eight shards were wrong for 64.** Twelve small gateways reserved twelve of 26 processors. The 128 standbys preempted everything else. And each member's chores were a share of a processor, where 7.4 members had to share one.
+
+**Mending those brought the closed loop level with the first version's, and not to the goal of 1.25 times that. 15,000 a second do not hold.**
 
 ## The problem
 
@@ -8,7 +10,7 @@ With 64 shards of 3 and 12 gateways on 26 cores, a closed loop did 21,500 to 24,
 
 ## Method
 
-Each turn of 3 s set all switches at once, by a row of a Hadamard matrix, and its last 2 s counted. So every turn says something of every switch. A figure is the mean of the turns with a switch, less that of the others. The machines had 32 AMD EPYC cores, and each series ran on one fresh cluster of the shape above, at scale 0.08.
+Each turn of 3 s set all [switches](variants/crowded-turns.patch) at once, by a row of a Hadamard matrix, and its last 2 s counted. So every turn says something of every switch. A figure is the mean of the turns with a switch, less that of the others. The machines had 32 AMD EPYC cores, and each series ran on one fresh cluster of the shape above, at scale 0.08.
 
 **Differences of under 2,000 a second or 0.2 cores are noise,** and the switches' gains do not add up. In the second series the host took two cores.
 
@@ -69,6 +71,31 @@ On smaller shapes, seven turns each, preempting neither gained nor lost:
 - **A busy member's chores are stretched by the members for each processor,** up to eight times: the scrub, checkups, and the measuring and listing of files. Replay rests up to twice as long. The price is that damage which nothing reads is found that much later while the load lasts. The page guard still judges each read, and a member without it is never taken for busy.
 - **The other standby is fed after three usual trips,** between 10 and 40 ms. On a full machine 10 ms were often over, so both standbys flushed, which made both slower. Where trips are that slow, a standby that falls silent now delays a commit by up to 30 ms more. The turns ran with four trips.
 - **A nest that shares its home stays there while it is small.** Its statements cost an eighth less. It roams from 0.4 of a processor on, so that a hot shard is not held back.
+
+## Whole runs
+
+Fresh clusters, one after another on one machine, in this order. They are too few for ranges. The runs of 60 s and those of cfbaea4a each shared a cluster, the open loop first.
+
+| Build | Seconds | Processor time that the host took, s | Closed loop | µs a statement; the gateways' | At 15,000: single-shard and multi-shard p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| With the changes | 60 | 591 | 23,200 | 977; 179 | 442, 844 |
+| 5634f6e | 30 | 209 | 20,300, and 369 refused | 1,072; 130 | |
+| Without them, cfbaea4a | 30 | 36 | 19,100 | 1,227; 202 | 188, 307 |
+| With the changes | 30 | 12 | 25,100 | 894; 166 | |
+| 5634f6e | 30 | 13 | 25,600, and 11,035 refused | 908; 109 | |
+
+On the quiet host that is 1.3 times the build before, and 0.98 times the first version. The only open loop with all changes met the host's worst minutes. The third series, on a quieter machine and with its switches turning, had 36 and 79 ms over 100 s.
+
+Eight and 20 shards were not run in turn with the build before. With the changes and the switches above, eight shards had 25 and 47 ms at 15,000 a second.
+
+## What stands in the way
+
+- **A wake-up serves one request.** A primary's node has about 400 requests and 400 wake-ups a second, and takes 250 µs a statement, twice what it does on eight shards. Its profile is as flat as there. A gateway takes 250 µs at 15,000 a second and 166 in a closed loop.
+- **Go's monitor thread** makes about a quarter of a primary's switches and two fifths of a standby's. A timer slack saves half a core in every series. It was not kept: setting it takes `CAP_SYS_NICE`, the threads that the monitor starts inherit it, and a blocked call holds up a node for longer.
+- **A standby's node and receiver on one processor** saved 0.1 to 0.6 cores on all three shapes, with no worse tail. It was only tried from outside. Programs that the node starts must not inherit that processor.
+- **The pools still reach 5,000 backends,** at 100 starts a second. With `--max-backends 48` they reached as many within 20 s, and served 22,700 a second. Each primary may have 32 more for `COMMIT PREPARED`.
+- **One or two processors still idle** in a closed loop. This kernel was started with `sched_vcpu_pack=15`, which may be a cause. Seats explained 1.4 of them, and preempting standbys one.
+- Huge pages for the nodes' own memory, and the cost of `max_connections` at 576, were not measured.
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ Each patch turns Sluice into a design that it was measured against. Check out th
 
 | Patch | Applies to | Figures in |
 | --- | --- | --- |
+| [crowded-turns](crowded-turns.patch), run by its `run` and `turns.py`, with the switches in the file that `KNOBS` names | 284485f5 | [crowded-machines](../crowded-machines.md) |
 | [epoch-causes](epoch-causes.patch), whose switches were never timed | 6a0b8132 | [last-shares](../last-shares.md) |
 | [closed-loop-turns](closed-loop-turns.patch), run by its `turns.py` | 6a0b8132 | [main-job-figures](../main-job-figures.md#twenty-shards-before-and-after-patient-clients) |
 | [guess-the-loop](guess-the-loop.patch), the gate alone; its callers are in 4b03981b | The commit that adds it | [any-crowd](../any-crowd.md) |
