@@ -82,3 +82,16 @@ func TestAMigrationRestartsTheBlockThatDescribedItsTable(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockCopiesIntoTheTableThatItHasChangedItself(t *testing.T) {
+	distribute(t, "stock", "k int, reserved int")
+	w := dial(t, cluster.DSNs()[0])
+	w.send("Q begin", "P - table stock", "DS -", "S", "Q alter table stock add free int")
+	for range 3 {
+		w.until("Z")
+	}
+	w.send("Q copy stock from stdin")
+	w.until("G")
+	w.send("d 1\t5\t95", "c", "Q commit")
+	w.expect("C COPY 1", "Z T", "C COMMIT", "Z I")
+}

@@ -90,8 +90,9 @@ func (r siteReader) useCursor(i, end int, statement span, loopVariable string) {
 func (c *boundCursor) readsAnyOf(names []string) (reads bool) {
 	if query := Statement(c.query); query != nil {
 		tree.Each(query, func(ref *pg.ColumnRef) {
-			name := ref.Fields[0].GetString_().GetSval()
-			reads = reads || slices.Contains(names, name) && !slices.Contains(c.names, name)
+			if first := ref.Fields[0].GetString_(); first != nil { // and no star
+				reads = reads || slices.Contains(names, first.Sval) && !slices.Contains(c.names, first.Sval)
+			}
 		})
 	}
 	return reads

@@ -42,6 +42,7 @@ func (s *session) checkFields(p *plan.Plan) error {
 		case shown == nil:
 		case slices.Equal(shown, now):
 			return nil
+		case s.madeInBlock(st) && st.catalog.Version == s.env.Catalog.Version: // the transaction has changed them itself
 		case s.madeInBlock(st):
 			refusal = sqlerr.Restart("the columns of its COPY have changed since they were described")
 		case in.Format.Binary && refusal == nil:

@@ -99,6 +99,10 @@ CREATE FUNCTION undone() RETURNS SETOF numeric LANGUAGE plpgsql AS $$ DECLARE r 
   INSERT INTO done VALUES (r.item); RETURN NEXT r.amount; EXIT WHEN r.amount > 80; END LOOP; END $$
 ordered: SELECT * FROM undone()
 
+CREATE FUNCTION starred() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id; r record; BEGIN
+  OPEN c; FETCH c INTO r; CLOSE c; RETURN r::text; END $$
+SELECT starred()
+
 -- A query's names mean what they did when it was opened.
 CREATE SCHEMA calling_fetches_too
 CREATE TABLE calling_fetches_too.jobs (id int PRIMARY KEY, name text DEFAULT 'other')
