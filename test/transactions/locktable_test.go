@@ -28,6 +28,8 @@ func TestTransactionThatNearlyFillsTheLockTableGivesWay(t *testing.T) {
 	fill := fmt.Sprintf("(SELECT count(sluice.backend_lock(g)) FROM generate_series(1, %d) g)", shard.Int("SELECT sluice.lock_table_size() * 92 / 100"))
 	other.do("BEGIN; UPDATE @t SET n = 1 WHERE id = @1; SELECT pg_advisory_xact_lock(-1)")
 	hog.Run("SET sluice.retry_timeout = '2min'")
+	hog.Run("SELECT pg_sleep(least(count(sluice.backend_lock(g)), count(sluice.backend_lock_shared(g)), 2.5)) FROM pg_class, generate_series(1, %d) g WHERE oid = 1259",
+		shard.Int("SELECT sluice.lock_table_size() / 2")) // whose two modes share an entry
 	hog.Fails("53200", "SELECT pg_sleep("+fill+") FROM pg_class LIMIT 1")
 
 	// An idle one can only be ended.

@@ -17,9 +17,9 @@ import (
 
 const lockTablePoll = time.Second
 
-// selectHog gives the backend with the most locks, if the table is nine tenths full. It has room for two holders of each object.
+// selectHog gives the backend with the most locks, if the table is nine tenths full. It has room for two holders of each object, whatever their modes.
 const selectHog = `
-	WITH locks AS MATERIALIZED (SELECT pid, relation FROM pg_lock_status() WHERE NOT fastpath)
+	WITH locks AS MATERIALIZED (SELECT DISTINCT pid, virtualtransaction, relation, transactionid::text, classid, objid, objsubid FROM pg_lock_status() WHERE NOT fastpath)
 	SELECT pid FROM locks WHERE pid IS NOT NULL AND (SELECT greatest(count(*) / 2, count(*) - count(relation) + count(DISTINCT relation)) FROM locks) > sluice.lock_table_size() * 0.9
 	GROUP BY pid ORDER BY count(*) DESC LIMIT 1`
 
@@ -59,7 +59,7 @@ func (t *term) stopHog(pid int) {
 	t.mu.Lock()
 	defer t.unlock()
 	switch b := t.byPID[pid]; {
-	case b == nil || !b.lasts || b.evicted || t.core.Standing(&b.Branch).Keeper:
+	case b == nil || b.evicted || t.core.Standing(&b.Branch).Keeper:
 	case !b.hogged:
 		b.hogged = true
 		b.owesLocks.Store(true)
