@@ -12,7 +12,7 @@
 
 **Holes in the second.** A model trying it got 42501 for a role with no right to the key, and 42883 for a key with a collation. Such queries lock all their rows again.
 
-**With `LIMIT`.** Rows that are skipped do not count, so no short list is sure to be enough. The first query lists 64 more than it needs, and the answer has the `LIMIT` and `OFFSET` itself. A full list is the first row of a recursive query, whose next step PostgreSQL takes only if the list runs out. That runs the query with its locks and its limit, without the listed rows or those that the transaction has written. So workers that pass over each other's rows make a bounded number of calls, and then claim as a client does. Such a later list can lock more than is fetched, and leaves out rows that the transaction wrote before the cursor was opened. The first version had just one later list, and gave three rows for five when the code had rewritten most of that too.
+**With `LIMIT`.** Rows that are skipped do not count, so no short list is sure to be enough. The first query lists 64 more than it needs, and the answer has the `LIMIT` and `OFFSET` itself. A full list is the first row of a recursive query, whose next step PostgreSQL takes only if the list runs out. That runs the query with its locks and its limit, without the listed rows or those that the transaction has written. So workers that pass over each other's rows make a bounded number of calls, and then claim as a client does. Such a later list can lock more than is fetched, and leaves out rows that the transaction wrote before the cursor was opened. The first version had just one later list, and gave three rows for five when the code had rewritten most of that too. A model trying it also got an error from a cast in the select list, for a spare row. The lists now have NULL for computed items that the order does not need.
 
 **Not built.**
 

@@ -130,6 +130,7 @@ func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted b
 func (l *LateLocks) spell(rows *pg.SelectStmt, parameters int, keys []*pg.Node, watched []*scope.Source) (err error) {
 	rows.LimitCount, rows.LimitOffset, rows.LimitOption = nil, nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	lock := tree.Clone(rows)
+	blankItems(rows)
 	among := func(value *pg.Node, array int) *pg.Node {
 		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(parameters+array), 0))
 	}
@@ -161,6 +162,23 @@ func (l *LateLocks) spell(rows *pg.SelectStmt, parameters int, keys []*pg.Node, 
 		l.Lock, err = tree.Print(tree.Node(lock))
 	}
 	return err
+}
+
+// blankItems puts NULL for the computed items of a select list that ORDER BY does not name. They could fail for a row that is never fetched.
+func blankItems(s *pg.SelectStmt) {
+	behindStar := false
+	for i, item := range s.TargetList {
+		target := item.GetResTarget()
+		behindStar = behindStar || tree.IsStar(target.Val)
+		names := func(n *pg.Node) bool {
+			by := n.GetSortBy().Node
+			position := by.GetAConst().GetIval()
+			return position != nil && (behindStar || int(position.Ival) == i+1) || by.GetColumnRef() != nil && columnName(by) == tree.ColumnName(target)
+		}
+		if target.Val.GetColumnRef() == nil && !tree.IsStar(target.Val) && !slices.ContainsFunc(s.SortClause, names) {
+			target.Name, target.Val = tree.ColumnName(target), tree.Expr("NULL::pg_catalog.text")
+		}
+	}
 }
 
 // mayRewrite reports whether a table is locked, is among those that are written, and can show that. Each copy of a reference table has its own places.

@@ -65,3 +65,10 @@ ordered: SELECT * FROM sweep('SELECT id FROM fees WHERE account = 1 ORDER BY id 
 ordered: SELECT * FROM sweep('SELECT b.id FROM bills b JOIN fees f ON f.id = b.id ORDER BY 1 LIMIT 3 FOR UPDATE', 'SELECT $1')
 ordered: SELECT * FROM sweep('SELECT id FROM bills ORDER BY id LIMIT ALL OFFSET 398 FOR UPDATE', 'SELECT $1')
 error: SELECT * FROM sweep('SELECT id FROM bills LIMIT -1 FOR UPDATE', 'SELECT $1')
+
+-- No item is computed for a row behind the limit, unless the order needs it.
+ordered: SELECT * FROM sweep('SELECT id, 1 / (id - 50) + $1 FROM bills ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED', 'SELECT $1')
+ordered: SELECT * FROM sweep('SELECT id, id + 1, -id AS account FROM bills ORDER BY account LIMIT 3 FOR UPDATE', 'SELECT $1')
+ordered: SELECT * FROM sweep('SELECT id, id + 1, -id FROM bills ORDER BY 3 LIMIT 3 FOR UPDATE', 'SELECT $1')
+ordered: SELECT * FROM sweep('SELECT *, -id FROM bills ORDER BY 4 LIMIT 3 FOR UPDATE', 'SELECT $1')
+ordered: SELECT * FROM sweep('SELECT id, id + 1 FROM bills ORDER BY id LIMIT 3 FOR UPDATE', 'UPDATE bills SET paid = true WHERE id / 90 = $1 / 90')
