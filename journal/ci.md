@@ -149,6 +149,7 @@ A profile of three packages showed no one cost to remove. Nearly half is the ker
 | Gate, 6fde4c24 | the same as before, idle | 13 min 57 s | 14,400 | `TestAnUpsertOrLookupMeetsNoStray`, for [a real bug](bugs/upsert-waits-for-others-split.md) |
 | Deep, 6fde4c24 | the same | 21 min 44 s | 21,400 | none |
 | Gate, f770d625 | the same, idle but for compilers | 14 min 30 s | 15,500 | none |
+| Gate, b16afcb6 | the same | 14 min 7 s | 16,400 | none |
 
 Weights from the crowded runs, cut by 20 to 35% as a guess at an idle machine, planned 11% too little for the third. Its tests kept 73% of the processors busy.
 
