@@ -144,6 +144,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [many-machines](many-machines.md) | What showed only on separate machines? |
 | | [full-size](full-size.md) | What bounds Pellbrook's run on separate machines? |
 | | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and how far is the limit? |
+| | [time-at-full-size](time-at-full-size.md) | Where does it go today, beside 4b03981b on the same machines? |
 | | [far-machines](far-machines.md) | What does each lever gain at full size, and why do processors idle there? |
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |

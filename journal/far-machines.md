@@ -11,7 +11,7 @@ One machine cannot answer these. A packet there costs a few microseconds, a roun
 5. What do the hottest sellers cost the others, with and without additive balances?
 6. Does the result serve 150,000 statements a second for ten minutes, through both kills?
 
-The first and the last have their tables in [where-the-time-goes](where-the-time-goes.md).
+The first and the last have their tables in [time-at-full-size](time-at-full-size.md).
 
 ## Method
 
@@ -94,6 +94,6 @@ At 14 trips a hold lasts about 200 ms here, so by arithmetic about a dozen selle
 | Mean wait of a checkout for rows, ms | 119 | 0.8 |
 | Mean wait of a single-shard transaction for other commits, ms | 4 | 22 |
 
-So **their queues do hold half of the backends in use**, but only while fewer than half of a pool's are taken. Sending more of them back gained nothing, and caused 70 to 200 more 40001s a second. What they cost others is messages. Each waiter searched for a deadlock twice a second. Those behind the first now do so a quarter as often, since the wait that closes a cycle starts a search of its own. And each client that gives up asks all 64 shards for its outcome.
+So **their queues do hold half of the backends in use**, but only while fewer than half of a pool's are taken. Sending more of them back gained nothing, and caused 70 to 200 more 40001s a second. What they cost others is messages. Each waiter searched for a deadlock twice a second. Those behind the first now do so a quarter as often, since the wait that closes a cycle starts a search of its own. In ten minutes that made 7,100 probes a second in place of 10,900. The turns, which spaced all searches, show no gain in goodput. And each client that gives up asks all 64 shards for its outcome.
 
 The two trips of a hold's 14 that [could go](hot-rows.md#how-long-a-checkout-holds-the-hottest-seller) are still there. They would let the hottest row take 6 of its 27 credits a second, in place of 5, and each needs a new argument about what an answer may reveal.

@@ -1,6 +1,6 @@
 # Where does the time go at full size?
 
-**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could. [A later build](#after-admission-changed) served 109,900 on calmer machines, and its gates still held most sessions. [Later ones](#once-the-gates-refuse) served 125,800 and [123,200](#with-a-window-for-each-machine).
+**The main job served 58,400 of its 150,000 statements a second, a fifth of what this hardware could carry.** The machines mostly waited: admission let a few shards on slow machines hold three quarters of all sessions. With that switched off, they served 103,000 and were busy. No rate held 50 ms, and on this network no system's could. [A later build](#after-admission-changed) served 109,900 on calmer machines, and its gates still held most sessions. [Later ones](#once-the-gates-refuse) served 125,800 and [123,200](#with-a-window-for-each-machine). [The newest table](time-at-full-size.md) has 136,000.
 
 ## The questions
 
