@@ -15,7 +15,9 @@ package admit
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
@@ -69,6 +71,7 @@ type Gate struct {
 	strain func() strain.Level
 
 	shards, machines lines
+	congested        atomic.Bool
 
 	mu sync.Mutex
 	// ticking says that the end of the interval is scheduled.
@@ -196,6 +199,9 @@ func (g *Gate) Excuse() {
 	g.keepTicking()
 }
 
+// Congested reports whether some machine has lately had a long queue for its processors. It takes no lock.
+func (g *Gate) Congested() bool { return g.congested.Load() }
+
 // Full reports whether a new transaction must first AwaitRoom.
 func (g *Gate) Full() bool { return g.budget.Scarce() }
 
@@ -264,6 +270,7 @@ func (g *Gate) tick() {
 			busy = busy || l.busy()
 		}
 	}
+	g.congested.Store(slices.ContainsFunc(g.machines.all(), func(m *line) bool { return m.congested > 0 }))
 	if g.shedding.advance(all, min(span, warmUp)); g.shedding.phase == refusing {
 		cores.Spread() // or each step of an admitted transaction would wait behind the refusals
 	}

@@ -90,8 +90,11 @@ func TestOnlyALongQueueForProcessorsNarrowsAMachinesWindow(t *testing.T) {
 				w.sleep(5 * time.Millisecond)
 				place.Leave()
 			}
-			if congested := w.gate.machineOf(0).congested > 0; congested != narrows {
-				t.Errorf("with a mean wait of %v, congested is %v", wait, congested)
+			if congested := w.gate.machineOf(0).congested > 0; congested != narrows || w.gate.Congested() != narrows {
+				t.Errorf("with a mean wait of %v, congested is %v, and the gate says %v", wait, congested, w.gate.Congested())
+			}
+			if w.sleep(2 * memory * interval); w.gate.Congested() {
+				t.Error("the congestion outlasts the load")
 			}
 		})
 	}

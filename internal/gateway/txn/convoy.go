@@ -12,7 +12,7 @@ import (
 
 // While processors are short, reads that hold nothing and whose clients are in no hurry leave together. They then
 // share a beat, a write on each link, and the waking of a node and a backend. See journal/patience.md.
-// Where the shards are far away, a packet costs more and a trip takes long anyway. So there all that a link carries waits.
+// Where the shards are far away and congested, a packet costs more and a trip takes long anyway. Then all that a link carries waits.
 const (
 	convoyEvery = 4 * time.Millisecond
 	// Convoys run during a period if the one before had strain, and enough batches for leastConvoy in each.

@@ -33,9 +33,10 @@ func (t *Txn) Send(b Batch) (*Run, error) {
 	t.chain.extend(time.Since(epoch))
 	t.mu.Unlock()
 	// Each wait comes while the attempt holds the least.
-	if cluster := t.manager.config.Shards; cluster.Far() {
+	if cluster := t.manager.config.Shards; cluster.Far() && t.manager.config.Gate.Congested() {
 		cluster.Space(t.manager.convoys.spacing(t.chain.sentAt))
 	} else {
+		cluster.Space(0)
 		t.awaitConvoy(&r.core.Batch)
 	}
 	err := t.link(&r.core.Batch)
