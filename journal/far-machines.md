@@ -54,7 +54,7 @@ Figures are changes of goodput, in thousands of statements a second. **Under twi
 | Always three threads in a gateway | | −1.0 | | | |
 | No convoys | +2.3 | | −0.4 | +0.6 | |
 
-Seats, thrift and convoys gain nothing here that the turns can tell. They stay, since they [pay on one machine](fixed-costs.md#nests-seats-thrift-and-lanes), [as do convoys](patience.md). On far links the links' spacing replaces the convoy. The second standby's wait is [measured by its trips](crowded-machines.md).
+Seats, thrift and convoys gain nothing here that the turns can tell. They stay, since they [pay on one machine](fixed-costs.md#nests-seats-thrift-and-lanes), [as do convoys](patience.md). On far links the links' spacing replaces the convoy, but only while some machine's window is congested. Otherwise it would add 2 ms to each trip of a checkout that is still on time. **That condition came after the last run.** Those runs were overloaded throughout, so it should change little in them, and at most the 2% that spacing gains. The second standby's wait is [measured by its trips](crowded-machines.md).
 
 TLS and PostgreSQL's settings were priced only by profile. TLS is 3.6% of the shard nodes and 2.6% of the gateways, or about 1% of all. No setting of PostgreSQL has a share of 1%: compressing the WAL and restoring it take about 0.3%.
 

@@ -13,7 +13,7 @@ One set of machines ran all of these, in this order, once each. The first two co
 | Time for 90 million statements, s | 786 | 809 | 731 | **662** | 637 |
 | … against the limit for the cores that the hosts left | 2.9 times | 2.9 | 2.7 | **2.5** | 2.4 |
 | Refused, abandoned, % | 20, 0.06 | 23, 0.07 | 16, not known | **7.8, 0.10** | 4.5, 0.002 |
-| Exports that kept their pace | 4 | 2 | not known | 3 | 4 |
+| Exports that kept their pace | 3 | 2 | not known | 3 | 4 |
 | **Requests**, ms | | | | | |
 | Typical: single-shard, multi-shard | 137, 471 | 156, 451 | not known | 68, 246 | 63, 219 |
 | Admitted, at the worst client: typical, slowest 1% | 137, 1,440 | 137, 1,080 | not known | 70, 950 | 68, 760 |
