@@ -6,10 +6,12 @@
 
 **Cause.** Sequences live on shard 0, and went back with it.
 
-**Fix.** The gateway that [mends the cluster](accepted-loss-leaves-cluster-broken.md) has each other shard find the last stored value of each sequence, as the tables' owners, and moves the sequences past those. That takes in serial and identity columns, defaults that are a plain `nextval`, and columns that refer to one of those, so that no new parent adopts a lost one's children. Until that has committed, shard 0 gives 40001 to whatever may draw.
+**Fix.** The gateway that [mends the cluster](accepted-loss-leaves-cluster-broken.md) has each other shard find the last stored value of each sequence, as the tables' owners, and moves the sequences past those. That takes in serial and identity columns, defaults of columns or domains that are a plain `nextval`, and columns that refer to one of those, so that no new parent adopts a lost one's children. Until that has committed, shard 0 gives 40001 to whatever may draw.
 
 Skipping a fixed number of values would need no scan, but nothing says how many were lost. Defaults that compute something from the value cannot be turned back into it, so they are left to the operator.
 
 **Cost.** After such a loss, draws wait for all shards to serve, and for a scan of each numbered column that has no index. Otherwise each job reads one flag.
+
+**What is left** (`accepted-loss-misses-open-draws`), from a model's reading: the scan sees no row of a transaction that is still open or prepared.
 
 **Test.** `TestSequencesPassTheStoredValuesAfterAnAcceptedLoss`.

@@ -143,12 +143,13 @@ func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
 	s.RunEach("CREATE TABLE numbered (key int, up serial, down bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -1))", "SELECT create_distributed_table('numbered', 'key')",
 		"CREATE SEQUENCE copied_id_seq AS int", "CREATE TABLE copied (id int DEFAULT nextval('copied_id_seq')::int)",
 		"SELECT create_reference_table('copied')", "CREATE TABLE parents (id serial PRIMARY KEY)",
-		"CREATE TABLE children (key int, parent int REFERENCES parents)", "SELECT create_distributed_table('children', 'key')",
+		"CREATE SEQUENCE tags", "CREATE DOMAIN tag AS int DEFAULT nextval('tags')",
+		"CREATE TABLE children (key int, parent int REFERENCES parents, tag tag)", "SELECT create_distributed_table('children', 'key')",
 		"CREATE ROLE tenant", "GRANT CREATE ON SCHEMA public TO tenant", "GRANT tenant TO sluice", "ALTER TABLE numbered OWNER TO tenant")
 	far := s.Run("SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = 1")
 	loseCommits(t, c, 0, func() {
 		s.RunEach("INSERT INTO numbered SELECT "+far+" FROM generate_series(1, 100)", "INSERT INTO copied SELECT FROM generate_series(1, 50)", "INSERT INTO copied VALUES (2147483647)",
-			"INSERT INTO parents SELECT FROM generate_series(1, 70)", "INSERT INTO children VALUES ("+far+", 70)")
+			"INSERT INTO parents SELECT FROM generate_series(1, 70)", "INSERT INTO children SELECT "+far+", 70 FROM generate_series(1, 40)")
 		testcluster.Check(t, c.Kill("gateway-0"))
 		// This keeps the gateway from mending.
 		testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("BEGIN; LOCK public.copied")
@@ -161,7 +162,7 @@ func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
 	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Run("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE relation = 'public.copied'::regclass AND granted AND mode = 'AccessExclusiveLock'")
 	s.Run("SET sluice.retry_timeout = '2min'")
 	s.Want("t|t", "INSERT INTO numbered VALUES (%s) RETURNING up > 100, down < -100", far)
-	s.Want("t|t", "SELECT nextval('copied_id_seq') BETWEEN 51 AND 1000, nextval('parents_id_seq') > 70")
+	s.Want("t|t|t", "SELECT nextval('tags') > 40, nextval('copied_id_seq') BETWEEN 51 AND 1000, nextval('parents_id_seq') > 70")
 }
 
 func TestWhatAnAcceptedLossOnShardZeroLeaves(t *testing.T) {

@@ -31,11 +31,15 @@ END $$;
 
 -- The columns that hold a sequence's values as it gave them, and those that refer to such a column.
 CREATE VIEW sluice.numbered_columns AS
-WITH RECURSIVE numbered AS (
-  SELECT relation, attnum, sequence FROM sluice.column_sequences s
+WITH RECURSIVE drawing (relation, attnum, sequence, expression) AS (
+  SELECT relation, attnum, sequence, (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (relation, attnum)) FROM sluice.column_sequences
+  UNION ALL SELECT attrelid, attnum, seqrelid, pg_get_expr(typdefaultbin, 0) FROM pg_sequence
+    JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, seqrelid)
+    JOIN pg_type t ON t.oid = objid JOIN pg_attribute ON atttypid = t.oid AND NOT atthasdef
+), numbered AS (
+  SELECT relation, attnum, sequence FROM drawing
     WHERE EXISTS (SELECT FROM pg_depend WHERE (classid, objid, refobjid, refobjsubid) = ('pg_class'::regclass, sequence, relation, attnum))
-      OR (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (relation, attnum))
-        ~ '^[(]*nextval[(]''([^'']|'''')*''::regclass[)]([)]::[a-z ]+)*$'
+      OR expression ~ '^[(]*nextval[(]''([^'']|'''')*''::regclass[)]([)]::[a-z ]+)*$'
   UNION SELECT conrelid, conkey[array_position(confkey, attnum)], sequence FROM numbered JOIN pg_constraint ON confrelid = relation AND attnum = ANY (confkey))
 SELECT relation, attname, sequence FROM numbered n JOIN pg_class c ON c.oid = relation JOIN pg_attribute a ON (attrelid, a.attnum) = (relation, n.attnum)
   JOIN pg_type t ON t.oid = atttypid
