@@ -86,7 +86,7 @@ Fresh clusters, one after another on one machine, in this order. They are too fe
 
 On the quiet host that is 1.3 times the build before, and 0.98 times the first version. The only open loop with all changes met the host's worst minutes. The third series, on a quieter machine and with its switches turning, had 36 and 79 ms over 100 s.
 
-Eight and 20 shards were not run in turn with the build before. With the changes and the switches above, eight shards had 25 and 47 ms at 15,000 a second.
+Eight shards [got no slower](long-runs.md#whole-runs) than 4b03981b in an open loop. Their closed loop, and 20 shards, were not run in turn with an earlier build.
 
 ## What stands in the way
 

@@ -59,6 +59,21 @@ A nest now roams for its first 2 s. The time from the barrier to serving was 1.2
 
 Nearly all of an export's rows are fetched ahead through the disk. Each 4 KiB took two writes and two reads, with a length before it. Messages have their own lengths, so a frame is now written whole, and a long backlog is read in pieces of up to 64 KiB. By the profile that is at most 0.04 cores of the gateway. It has no timing of its own.
 
+## Whole runs
+
+The eighth shape at 12,000 a second for 400 s, with four exports, a gateway killed at 130 s and a primary at 370. 4b03981b and 3887375d took turns on one machine that ran nothing else. The latter has these changes, and [those for crowded machines](crowded-machines.md). Nothing was refused or abandoned, and every answer and invariant checked out.
+
+| Build, in the order run | Time that the host took, s | Holds | Single-shard and multi-shard p99, ms | Late checkouts, % | Seconds' worth of them: in stalls, outside | The longest stall | Failover, ms | µs a statement |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4b03981b | 17 | Yes | 25, 49 | 0.94 | 1.9, 1.9 | 2 s, at a kill | 760 | 582 |
+| 3887375d | 3 | Yes | 24, 42 | 0.62 | 1.7, 0.7 | 2 s, at a kill | 792 | 579 |
+| 4b03981b | 8 | No | 229, 442 | 6.90 | 25.3, 2.1 | **269 to 298 s** | 1,004 | 624 |
+| 3887375d | 2 | Yes | 22, 37 | 0.36 | 1.0, 0.5 | 1 s | 683 | 568 |
+| 4b03981b | 45 | No | 631, 999 | 3.97 | 15.0, 1.0 | **311 to 326 s** | 1,327 | 586 |
+| 3887375d | 21 | No | 27, 51 | 1.05 | 2.9, 1.3 | 3 s, at 15 s | 713 | 578 |
+
+**The new build held twice, and missed once by a millisecond. The old one held once.** The old one's long stall near 300 s came in two runs of three, and in none of the new one's. That fits the checkpoints, but these runs did not record them. The host took more from the old build in each pair, which may explain some of the smaller differences. The goal of 15,000 for ten minutes was not run.
+
 ## Wrong guesses
 
 - **That dirty pages pile up.** The machine had 8 GB of them, and `cachestat` gave the cluster 0.1.
