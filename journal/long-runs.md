@@ -74,6 +74,8 @@ The eighth shape at 12,000 a second for 400 s, with four exports, a gateway kill
 
 **The new build held twice, and missed once by a millisecond. The old one held once.** The old one's long stall near 300 s came in two runs of three, and in none of the new one's. That fits the checkpoints, but these runs did not record them. The host took more from the old build in each pair, which may explain some of the smaller differences. The goal of 15,000 for ten minutes was not run.
 
+The figures before were of e6a29f07, at 11,000 for ten minutes: 36 and 82 ms with 4 s stolen, and over 3% refused with 1,096 s stolen.
+
 ## Wrong guesses
 
 - **That dirty pages pile up.** The machine had 8 GB of them, and `cachestat` gave the cluster 0.1.
