@@ -136,12 +136,17 @@ func TestDamagedMemberCopiesAnew(t *testing.T) {
 		"a primary reads a bad page": func(s *scene, table string) (health.Node, string) {
 			s.must(s.switchTo(s.first)) // which restarts the old primary's PostgreSQL, with nothing in its buffers
 			cluster.Heal(s.t)
-			s.must(s.switchTo(s.primary)) // before the damage, or it may find that first, and never serve
+			s.must(s.switchTo(s.primary))
 			cluster.Heal(s.t)
-			file, err := os.OpenFile(filepath.Join(dataOf(s.primary), table), os.O_WRONLY, 0)
-			s.must(err)
-			_, err = file.WriteAt([]byte{8}, 8184) // the row's value
-			s.must(errors.Join(err, file.Close()))
+			s.changeColdRow(s.primary, table)
+			cluster.Session(s.t, 0).Want("7", "SELECT v FROM cold")
+			return s.primary, table
+		},
+		"a member with a bad page is asked to lead": func(s *scene, table string) (health.Node, string) {
+			s.must(s.switchTo(s.first))
+			cluster.Heal(s.t)
+			s.changeColdRow(s.primary, table)
+			_ = s.switchTo(s.primary) // which fails if it finds the damage first
 			cluster.Session(s.t, 0).Want("7", "SELECT v FROM cold")
 			return s.primary, table
 		},
@@ -180,6 +185,14 @@ func TestDamagedMemberCopiesAnew(t *testing.T) {
 			s.check()
 		})
 	}
+}
+
+// changeColdRow overwrites the value of the table's only row on a member's disk.
+func (s *scene) changeColdRow(n health.Node, table string) {
+	file, err := os.OpenFile(filepath.Join(dataOf(n), table), os.O_WRONLY, 0)
+	s.must(err)
+	_, err = file.WriteAt([]byte{8}, 8184)
+	s.must(errors.Join(err, file.Close()))
 }
 
 func (s *scene) remove(n health.Node, file string) {

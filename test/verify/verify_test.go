@@ -4,9 +4,11 @@ package verify_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -93,21 +95,47 @@ func TestPromisesHoldUnderOverload(t *testing.T) {
 	}
 }
 
-//test:timed
-func TestPromisesHoldWhileNodesFail(t *testing.T) {
-	kinds := []string{"kill-primary", "kill-gateway", "pause-primary"}
+// strike runs one fault of each kind, but for those that this machine cannot inject.
+func strike(t *testing.T, flags string, kinds ...string) {
+	t.Helper()
+	var lacks faults.Needs
 	probe := exec.Command("ip", "link", "add", "type", "veth")
-	if faults.Isolate(probe); probe.Run() == nil {
-		kinds = append(kinds, "mute-primary")
-	} else {
-		t.Log("no partition is tried: that needs root, namespaces and iproute2")
+	if faults.Isolate(probe); probe.Run() != nil {
+		lacks |= faults.NeedsSandbox
 	}
-	report := mustHold(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4 --faults "+strings.Join(kinds, ",")+" --count "+strconv.Itoa(len(kinds)))
+	if exec.Command("../../scripts/can-mount").Run() != nil {
+		lacks |= faults.NeedsImages
+	}
+	for _, kind := range faults.Kinds {
+		if i := slices.Index(kinds, kind.Name); i >= 0 && kind.Needs&lacks != 0 {
+			t.Logf("%s is not tried: it needs root, namespaces, iproute2 and perhaps loop devices", kind.Name)
+			kinds = slices.Delete(kinds, i, i+1)
+		}
+	}
+	report := mustHold(t, fmt.Sprintf("%s --duration 10m --faults %s --count %d", flags, strings.Join(kinds, ","), len(kinds)))
 	for _, kind := range kinds {
 		if report.Faults[kind] == nil {
 			t.Errorf("%s was not injected", kind)
 		}
 	}
+}
+
+//test:timed
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	strike(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4", "kill-primary", "kill-gateway", "pause-primary", "mute-primary")
+}
+
+// With the test above, these bring each family of faults into the gate.
+const lightLoad = "--shards 2 --clients 4 --exporters 0 --bulk-mb 0"
+
+//test:timed
+func TestPromisesHoldWhileDisksFail(t *testing.T) {
+	strike(t, lightLoad, "empty-disk", "damage-primary", "lose-power", "full-disk", "lag-one-and-kill")
+}
+
+//test:timed
+func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
+	strike(t, lightLoad, "stop-oracle", "zone-cut", "clock-primary", "overlap-move")
 }
 
 func TestPromisesHoldWhileClocksStep(t *testing.T) {

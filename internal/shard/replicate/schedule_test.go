@@ -80,7 +80,9 @@ func (w *world) cut(member int) {
 
 func TestDurableIsOnASecondDiskAndComesInTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		const slowest = 30 * time.Millisecond
+		// A silent standby costs a commit 10 ms, and up to 40 only where trips take over a third of that.
+		limits := rapid.SampledFrom([][2]time.Duration{{3, 10}, {30, 40}}).Draw(t, "limits")
+		slowest, silence := limits[0]*time.Millisecond, limits[1]*time.Millisecond
 		delays := rapid.Map(rapid.Int64Range(1, int64(slowest)), func(n int64) time.Duration { return time.Duration(n) })
 		w := newWorld(delays.Draw(t, "first"), delays.Draw(t, "second"))
 		member := rapid.IntRange(1, 2)
@@ -99,7 +101,7 @@ func TestDurableIsOnASecondDiskAndComesInTime(t *testing.T) {
 				w.step()
 			},
 			"wait": func(t *rapid.T) {
-				w.pass(2*slowest + mostPatience)
+				w.pass(2*slowest + silence)
 				if (w.standbys[1].attached || w.standbys[2].attached) && w.durable < w.wanted {
 					t.Fatalf("%v is wanted, and only %v durable", w.wanted, w.durable)
 				}
