@@ -125,7 +125,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	strike(t, "--shards 2 --clients 8 --exporters 1 --bulk-mb 4", "kill-primary", "kill-gateway", "pause-primary", "mute-primary")
 }
 
-// With the test above, these bring each family of faults into the gate.
+// With the test above, these bring each family of faults, and overload, into the gate.
 const lightLoad = "--shards 2 --clients 4 --exporters 0 --bulk-mb 0"
 
 //test:timed
@@ -136,6 +136,14 @@ func TestPromisesHoldWhileDisksFail(t *testing.T) {
 //test:timed
 func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 	strike(t, lightLoad, "stop-oracle", "zone-cut", "clock-primary", "overlap-move")
+}
+
+//test:timed
+func TestPromisesHoldWhileWorkIsRefused(t *testing.T) {
+	report := mustHold(t, "--shards 2 --gateways 1 --replicas 1 --faults none --clients 500 --exporters 0 --bulk-mb 0 --shard-flag=--max-backends=8 --duration 8s")
+	if t.Log(report.Endings); report.Endings["53300"] == 0 {
+		t.Error("nothing was refused")
+	}
 }
 
 func TestPromisesHoldWhileClocksStep(t *testing.T) {
