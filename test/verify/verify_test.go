@@ -140,7 +140,7 @@ func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 
 //test:timed
 func TestPromisesHoldWhileWorkIsRefused(t *testing.T) {
-	report := mustHold(t, "--shards 2 --gateways 1 --replicas 1 --faults none --clients 500 --exporters 0 --bulk-mb 0 --shard-flag=--max-backends=8 --duration 8s")
+	report := mustHold(t, "--shards 2 --gateways 1 --replicas 1 --faults none --clients 900 --exporters 0 --bulk-mb 0 --shard-flag=--max-backends=8 --duration 12s")
 	if t.Log(report.Endings); report.Endings["53300"] == 0 {
 		t.Error("nothing was refused")
 	}
