@@ -153,6 +153,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [cost-of-level-9](cost-of-level-9.md) | What did the fixes of level 9 cost the main job? |
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [promises](promises.md) | What did clients that share no code with Sluice find? |
+| | [restored-tests](restored-tests.md) | Which tests and promises had been weakened, and which are back? |
 | | [last-check](last-check.md) | Do the promises hold on the last commit? |
 | | [regression-tests](regression-tests.md) | What do PostgreSQL's own tests find? |
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |
