@@ -10,7 +10,7 @@ A node [held four copies](bugs/large-rows-swell-shard-node.md) of all the large 
 | --- | --- |
 | Only lend rows to the link | One copy of each is left, with no bound, and the link still breaks. |
 | Send a row in pieces, under the stream's credits | The node would hold nothing. But the gateway needs whole rows, and would hold a part of each at once. Not built. |
-| A budget for each link | Memory would grow with the number of gateways. Not built. |
+| A budget for each link | Alone, memory would grow with the number of gateways. It now holds only the rows of [slow links](bugs/narrow-link-holds-large-rows.md). |
 | One budget, taken when a row's header has come | Chosen. PostgreSQL holds the row anyway, and waits on its socket. |
 
 The order matters. A stream first waits for its credit, so a client that reads nothing holds no share. It then takes its share, reads the row into a buffer of just that size, lends that to the link, and gives the share back when the kernel has it all. A cancelled row is skipped without a buffer, so that its transaction survives. So is one that turns up among quick reads, which then runs again by itself.

@@ -13,7 +13,7 @@ A model that had written none of them compared the tests and the manual of 0.6.0
 | `ARowMovesBackWhileASplitHasLeftItsCopy` got a lane on a guess. | Its cause was a bug, and is fixed. It keeps the lane, since it gives its statements one second. |
 | Drawn DDL ages a schema by 500 statements, where it was 2,000. | **Not restored.** A run of 500 takes 220 s, and those of 2,000 never ended within a tier. |
 | `PublishedTableIsDeletedFromSpentDisks` accepts a handover. | **Not restored.** A handover is within the promises. |
-| pgvector's index on an expression was replaced by a plain one. | **Not restored.** An approximate index has no exact answer to compare. |
+| pgvector's index on an expression was replaced by a plain one. | **Not restored.** Its order was not exact, so it could not be compared. |
 
 The tests that changed with the fixes since 0.6.0 were read by a model that had not changed them. Each was as strict, or had changed with a promise that the changelog names.
 

@@ -2,39 +2,21 @@ package primary
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
-	"github.com/sluicedb/sluice/internal/pgwire"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
 
 // A large message stays with PostgreSQL until its gateway wants more and the node has room for it. It is then read once,
 // and sent from where it lies. See journal/large-rows.md.
-const (
-	// largeBytes is that room. A message that is larger takes all of it.
-	largeBytes = 32 << 20
-	// shareTime is how long a message may keep others out before it is sent, and endTime how long while it lacks
-	// only its end. PostgreSQL holds that back until it has the next, which may wait for one of those others' locks.
-	shareTime, endTime = time.Second, 50 * time.Millisecond
-)
-
-// share is a relay's part of the room.
-type share struct {
-	release func()
-	lapse   *time.Timer
-	// message is one for the gateway that has been read under it.
-	message pgwire.Message
-}
 
 // Enter implements pool.Gate.
 func (x *relay) Enter(kind byte, size int) (wanted bool) {
 	if x.at >= len(x.steps) || x.steps[x.at] < 0 {
 		return true
 	}
-	if !x.dropping && !x.takeShare(int64(min(size, largeBytes))) {
+	if !x.dropping && !x.takeShare(int64(size)) {
 		x.failWith(core.Cancellation())
 	}
 	return !x.dropping || kind != 'D' && kind != 'd'
@@ -52,30 +34,19 @@ func (x *relay) takeShare(size int64) bool {
 	interrupted := x.job.interrupted
 	x.job.stopWaiting = cancel
 	t.unlock()
-	if interrupted || t.large.Acquire(ctx, size) != nil {
-		return false
+	if !interrupted {
+		x.share = t.large.take(ctx, x.stream.Conn(), size)
 	}
-	x.share.release = sync.OnceFunc(func() { t.large.Release(size) })
-	x.share.lapse = time.AfterFunc(shareTime, x.share.release)
-	return true
+	return x.share != nil
 }
 
 // AwaitEnd implements pool.Gate.
 func (x *relay) AwaitEnd() { x.share.lapseIn(endTime) }
 
-func (s *share) lapseIn(d time.Duration) {
-	if s.lapse != nil {
-		s.lapse.Reset(d)
-	}
-}
-
 // Leave implements pool.Gate.
 func (x *relay) Leave() {
-	if x.share.release != nil {
-		x.share.lapse.Stop()
-		x.share.release()
-	}
-	x.share = share{}
+	x.share.release()
+	x.share, x.largeMessage = nil, nil
 }
 
 // sendRows passes on the gathered rows, and waits while the link is behind.
@@ -84,14 +55,14 @@ func (x *relay) sendRows() {
 		x.stream.Send((*shardwire.Rows)(&x.rows.bytes))
 		x.rows.reset()
 	}
-	if x.share.message != nil {
-		x.stream.Send(lentRows(x.share.message))
+	if x.largeMessage != nil {
+		x.stream.Send(lentRows(x.largeMessage))
 	}
-	if x.share.release == nil {
+	if x.share == nil {
 		x.stream.Conn().Pace()
 		return
 	}
-	x.share.lapse.Stop()
+	x.share.beginSending()
 	x.stream.Conn().Flush()
 }
 

@@ -26,7 +26,9 @@ type relay struct {
 	pumped            chan struct{} // closed when the COPY input has ended
 	// sessionLocks counts the session-level advisory locks that the running statement has taken, and not released.
 	sessionLocks int
-	share        share
+	// share, if any, is the room for a large message, and largeMessage one for the gateway that has been read under it.
+	share        *share
+	largeMessage pgwire.Message
 }
 
 // run sends the pipeline and reads up to ReadyForQuery. The last rows stay with the branch for its Done.
@@ -109,7 +111,7 @@ func (x *relay) read() {
 	}
 }
 
-func (x *relay) gathered() int { return len(x.rows.bytes) + len(x.share.message) }
+func (x *relay) gathered() int { return len(x.rows.bytes) + len(x.largeMessage) }
 
 // due reports whether the gathered rows should be sent before reading on.
 func (x *relay) due() bool {
@@ -175,7 +177,7 @@ func (x *relay) users(position int, m pgwire.Message) {
 	case x.dropping:
 		return
 	case x.backend.Yields(m):
-		x.share.message = m
+		x.largeMessage = m
 		x.share.lapseIn(shareTime)
 	default:
 		x.rows.add(m)

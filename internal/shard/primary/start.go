@@ -8,8 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
-	"golang.org/x/sync/semaphore"
-
 	"github.com/sluicedb/sluice/internal/alarm"
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shard/commit"
@@ -56,7 +54,7 @@ func (t *term) start() error {
 	t.holding = pool.New(t.ctx, server, maxHolders+1, nil)
 	t.byPID, t.profiles = map[int]*branch{}, map[profileKey]*pool.Profile{}
 	t.lanes = lanes{byKey: map[laneKey]*lane{}, quickness: map[string]*int{}}
-	t.inspector.t, t.large = t, semaphore.NewWeighted(largeBytes)
+	t.inspector.t, t.large = t, newLargeRoom()
 
 	for _, step := range []struct {
 		name string
