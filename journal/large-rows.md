@@ -35,4 +35,4 @@ A small answer pays for two stores to a pointer. A piece of 32 kB takes the link
 
 ## The other direction
 
-80 inserts with a parameter of 24 MB each, at 1 Gbit/s, broke no link: the gateway's own bound on long messages refused half of them. The node peaked at 391 MiB. A short read waited 10 s behind them, since requests are not paced (`large-parameters-delay-others`).
+80 inserts with a parameter of 24 MB each, at 1 Gbit/s, broke no link: the gateway's own bound on long messages refused half of them. The node peaked at 391 MiB. A short read waited 10 s behind them, until [they went in pieces](bugs/large-parameters-delay-others.md).

@@ -11,6 +11,8 @@ import (
 const (
 	kindCall Kind = 1
 	kindText Kind = 2
+	// kindPiece has a part of another frame.
+	kindPiece Kind = 3
 )
 
 // Mux says what a listening node does with new streams. It must be complete before Serve.

@@ -158,6 +158,7 @@ func TestAStarvedLinkIsStillHeard(t *testing.T) {
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, byte(kindEcho), flagFirst, 'h', 'i', 0, 0, 0, 0, 0, 0, 0, 1, 0, flagLast})
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, byte(kindCall), flagFirst, '{', '}'})
+	f.Add([]byte{0, 0, 0, 11, 0, 0, 0, 0, byte(kindPiece), 0, 0, 0, 0, 2, 0, 0, 0, 1, byte(kindEcho), flagFirst, 'h', 0, 0, 0, 1, 0, 0, 0, 0, byte(kindPiece), 0, 'i'})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		c := &Conn{mux: testMux(), streams: map[uint32]*Stream{}}
 		r := bufio.NewReaderSize(bytes.NewReader(input), readBuffer)

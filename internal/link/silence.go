@@ -65,7 +65,7 @@ func (c *Conn) beat() {
 	if !c.wrote {
 		c.mu.Lock()
 		if c.inUse() {
-			c.appendFrame(0, 0, nil)
+			c.appendFrame(nil, 0, nil)
 		}
 		c.mu.Unlock()
 		c.flush()
@@ -109,7 +109,7 @@ func (c *Conn) watch() {
 			c.failLocked(err)
 			slog.Warn("closed a link", "peer", c.socket.RemoteAddr(), "cause", err)
 		} else if quiet.listened >= pingAfter {
-			c.appendFrame(0, flagFirst, nil)
+			c.appendFrame(nil, flagFirst, nil)
 		}
 		c.mu.Unlock()
 	}

@@ -46,5 +46,5 @@ func (c *Conn) awaitTurn() {
 func (c *Conn) backlog() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.unsent) + c.lent
+	return len(c.unsent) + c.bulk.unsent()
 }

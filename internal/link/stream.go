@@ -1,6 +1,6 @@
 package link
 
-// Kind tells messages apart. Zero is no message, and 1 and 2 are the link's own. The shard
+// Kind tells messages apart. Zero is no message, and 1 to 3 are the link's own. The shard
 // protocol uses 16 to 63, the oracle 64 to 79, elections 80 to 95, sequences 96 to 111, confirmations 112, and stashed files 120 to 127.
 type Kind byte
 
@@ -31,6 +31,8 @@ type Stream struct {
 	id      uint32
 	known   bool // the peer has been told of the stream
 	ended   bool
+	// parcels counts its frames among the bulk.
+	parcels int
 }
 
 // Open starts a stream, which the peer learns of with its first message.
@@ -79,7 +81,7 @@ func (s *Stream) send(m Message, flags byte) {
 		s.known = true
 		flags |= flagFirst
 	}
-	c.appendFrame(s.id, flags, m)
+	c.appendFrame(s, flags, m)
 }
 
 func (c *Conn) deliver(id uint32, kind Kind, flags byte, payload []byte) {
@@ -88,7 +90,7 @@ func (c *Conn) deliver(id uint32, kind Kind, flags byte, payload []byte) {
 	s, mux := c.streams[id], c.mux
 	switch {
 	case id == 0 && first: // a ping
-		c.appendFrame(0, 0, nil)
+		c.appendFrame(nil, 0, nil)
 	case s == nil && first:
 		s = &Stream{conn: c, id: id, known: true}
 		c.streams[id] = s

@@ -40,7 +40,7 @@ func (t *Texts) Version() int {
 	return int(t.version)
 }
 
-// loan is bytes that belong before an offset in a link's buffer.
+// loan is bytes that belong before an offset in a link's buffer, or in a frame.
 type loan struct {
 	at    int
 	bytes []byte
@@ -83,9 +83,9 @@ func (t *Texts) Number(text string) uint32 {
 
 func (t *Texts) full() bool { return len(t.numbers) >= textSlots || t.bytes >= maxTextBytes }
 
-// begin comes before each message, since a number must keep its meaning within one.
-func (t *Texts) begin() {
-	if t.numbers == nil || t.full() {
+// begin comes before each message, since a number must keep its meaning within one, and while earlier ones can be overtaken.
+func (t *Texts) begin(overtakes bool) {
+	if t.numbers == nil || t.full() && !overtakes {
 		t.numbers, t.bytes = map[string]uint32{}, 0
 	}
 	t.definitions = t.definitions[:0]

@@ -11,7 +11,7 @@ func TestTextsKeepTheirNumbersThroughAFreshStart(t *testing.T) {
 	var heard Heard
 	definitions := 0
 	for i := range 3 * textSlots {
-		sent.begin()
+		sent.begin(false)
 		texts := []string{"the same each time", "text " + strconv.Itoa(i)}
 		numbers := []uint32{sent.Number(texts[0]), sent.Number(texts[1])}
 		for frames := sent.definitions; len(frames) > 0; definitions++ {
