@@ -13,9 +13,11 @@
 package boundary
 
 import (
+	"cmp"
 	"errors"
 	"hash/crc32"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -140,6 +142,21 @@ func (o *Output) Result(messages []byte) error {
 	o.batch += int64(len(messages))
 	if t.exposed && o.unsent.Len() >= streamBytes || !t.exposed && o.full() {
 		return o.sendEarly()
+	}
+	return nil
+}
+
+// Error is Result for an error, after which nothing is replayed. So one that the Budget has no room for leaves at once, bit by bit.
+func (o *Output) Error(message []byte) error {
+	err := o.Result(message)
+	if err == nil || errors.Is(err, ErrDiverged) || errors.Is(err, ErrClientGone) {
+		return err
+	}
+	o.current.exposed = true
+	for piece := range slices.Chunk(message, smallChunk) {
+		if err := cmp.Or(o.send(), o.unsent.Append(piece)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -44,6 +44,14 @@ func (s *session) result(messages []byte) error {
 	return s.send(messages, s.out.Result)
 }
 
+// tellError is result for the error that ends a statement.
+func (s *session) tellError(e *sqlerr.Error) error {
+	if err := s.emit(); err != nil {
+		return err
+	}
+	return s.send(sqlerr.Append(nil, e), s.out.Error)
+}
+
 func (s *session) warn(code, message string) error {
 	return s.result(appendReport(nil, 'N', "WARNING", sqlerr.New(code, "%s", message)))
 }

@@ -51,7 +51,7 @@ type session struct {
 	userOID uint32
 	// unconfirmed is the verifier by which it logged in, for as long as only the gateway's cache vouches for that.
 	unconfirmed string
-	// delegateOID, unless zero, takes its place for one statement; see runLoneDDL.
+	// delegateOID, unless zero, takes its place; see runLoneDDL and become.
 	delegateOID uint32
 
 	out *boundary.Output
@@ -261,13 +261,13 @@ func (s *session) recover(cause error) error {
 		return cause
 	}
 	report := s.abort(cause)
-	err := s.result(sqlerr.Append(nil, report))
+	err := s.tellError(report)
 	if errors.Is(err, boundary.ErrDiverged) {
 		// A cancel or timeout is for the statement that the client is waiting for, however far the replay had got.
 		if restart := s.abandonReplay(); report.Code != sqlerr.CodeCanceled {
 			report = restart
 		}
-		err = s.result(sqlerr.Append(nil, report))
+		err = s.tellError(report)
 	}
 	if err != nil {
 		return fatal{sqlerr.From(err)}
