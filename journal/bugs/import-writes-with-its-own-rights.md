@@ -25,7 +25,7 @@ Objects now get their owners before any row comes, so PostgreSQL builds indexes 
 
 A sibling came up by reading: a role could log in during the import, and call its own `SECURITY DEFINER` function while `sluice` still owned it. `CONNECT` is now granted after all owners are in place.
 
-**Left.** `CREATE TABLE` and the placement run as `sluice`, and fold the constant calls of generated columns and partition keys. Their owners often lack the rights for those statements. After the switch, nothing keeps a comparison's `SET ROLE` from being undone, and a table with forced row security is read by the import's own role. This is the known issue `import-defines-with-its-own-rights`.
+Definitions and later comparisons [followed](import-defines-with-its-own-rights.md).
 
 **Cost.** Two `SET ROLE` for each such table in a batch on the way in. On the way back, rows go by `INSERT` in place of `COPY`, with four more statements for each deletion and insertion.
 

@@ -68,10 +68,53 @@ func TestCodeCannotTakeTheImportsRights(t *testing.T) {
 	old.Want("1", "TABLE t")
 }
 
+// The check of pries fails if it may call a function that is closed to its owner.
 func TestCodeThatRunsAsATableIsMade(t *testing.T) {
-	m, _, _ := start(t, tenant+failingWitness+"CREATE TABLE t (id int PRIMARY KEY, n int GENERATED ALWAYS AS (id + saw('constant', 0)) STORED)", "")
-	out, _ := m.command("--check").CombinedOutput()
-	testcluster.KnownBug(t, "import-defines-with-its-own-rights", strings.Contains(string(out), "ran as sluice"))
+	const constant = "cardinality('{1}'::age[])"
+	m, old, cluster := start(t, `CREATE FUNCTION closed() RETURNS int SECURITY DEFINER RETURN 1; REVOKE ALL ON FUNCTION closed FROM PUBLIC;
+		CREATE SCHEMA audit; CREATE FUNCTION audit.hidden() RETURNS int SECURITY DEFINER RETURN 1;
+		CREATE FUNCTION audit.note() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN NEW; END';`+tenant+witness.Code+strings.ReplaceAll(`;
+		CREATE TABLE t (id int PRIMARY KEY, k int UNIQUE, n int GENERATED ALWAYS AS (id + saw('constant', 0)) STORED, d int DEFAULT :C, CHECK (id > saw('check', 0) - :C));
+		CREATE INDEX ON t ((id + :C)); CREATE STATISTICS s ON (id + :C) FROM t; CREATE POLICY p ON t USING (id > :C);
+		CREATE VIEW v AS SELECT :C; CREATE VIEW grouped AS SELECT id, n + :C FROM t GROUP BY id; CREATE FUNCTION f(a int DEFAULT :C) RETURNS int RETURN a + :C;
+		CREATE DOMAIN late AS int DEFAULT :C CHECK (VALUE > :C);
+		CREATE TABLE parts (id int, k int) PARTITION BY RANGE ((k + saw('key', 0))); CREATE TABLE part PARTITION OF parts DEFAULT;
+		CREATE INDEX ON parts ((id + saw('index', 0))); ALTER TABLE parts REPLICA IDENTITY FULL; ALTER TABLE part REPLICA IDENTITY FULL;
+		CREATE TABLE ages (age age PRIMARY KEY) PARTITION BY LIST (age); CREATE TABLE young PARTITION OF ages FOR VALUES IN (1);
+		INSERT INTO t (id) VALUES (1), (2); INSERT INTO parts VALUES (1, 1); RESET ROLE;
+		CREATE TRIGGER noted BEFORE INSERT ON parts FOR EACH ROW EXECUTE FUNCTION audit.note();
+		CREATE TRIGGER noted BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.id > :C) EXECUTE FUNCTION audit.note(); SET ROLE tenant;
+		CREATE FUNCTION pry() RETURNS boolean LANGUAGE plpgsql AS $$BEGIN
+			IF current_user = 'tenant' AND has_schema_privilege('audit', 'USAGE') THEN ASSERT NOT has_function_privilege('audit.hidden()', 'EXECUTE'); END IF;
+			RETURN current_user <> 'tenant' OR NOT has_function_privilege('public.closed()', 'EXECUTE'); END$$;
+		CREATE TABLE pries (id int PRIMARY KEY CHECK (pry())); INSERT INTO pries VALUES (1);
+		CREATE OR REPLACE FUNCTION saw(place text, v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+			ASSERT current_user <> 'sluice', format('the %s ran as sluice', place); RETURN v; END$$; RESET ROLE`, ":C", constant), "SELECT create_distributed_table('t', 'id'), create_distributed_table('parts', 'id'), create_reference_table('ages')")
+	m.must("--check")
+	m.must("--switch")
+	m.must("--compare")
+	const owners = "SELECT string_agg(concat(relname, ' ', relowner::regrole), ',' ORDER BY relname) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'v')"
+	cluster.Want(old.Run(owners), owners)
+	cluster.Want("0", "SELECT count(*) FROM pg_roles WHERE rolname ~ '^sluice_import'")
+}
+
+// Code that comes after the switch has passed no check.
+func TestAComparisonLendsNoRights(t *testing.T) {
+	m, _, _ := start(t, tenant+`CREATE TABLE t (id int PRIMARY KEY, x xml); CREATE TABLE forced (LIKE t INCLUDING ALL); CREATE MATERIALIZED VIEW m AS SELECT 1 AS id;
+		INSERT INTO t VALUES (1); INSERT INTO forced VALUES (1); ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE FUNCTION pry() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 0'; CREATE STATISTICS a ON (id + pry()) FROM t;
+		CREATE STATISTICS b ON (id + pry()) FROM forced; CREATE STATISTICS c ON (id + pry()) FROM m`, "SELECT create_distributed_table('t', 'id'), create_distributed_table('forced', 'id')")
+	m.must("--switch")
+	app := dialAs(t, m.to, "tenant")
+	const pry = `CREATE OR REPLACE FUNCTION pry() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+		IF pg_catalog.set_config('role', 'none', true) = 'none' AND current_user %s 'tenant' THEN RAISE 'it ran as %%', current_user; END IF; RETURN 0; END$$`
+	accept := []string{"--accept", "function public.pry()"}
+	app.Run(pry, "<>")
+	m.must(append(accept, "--compare")...)
+	app.Run(pry, "=")
+	m.fails("--compare", "it ran as tenant")
+	app.Run(pry, "<>")
+	m.must("--back")
 }
 
 func TestTheClusterTakesNoLargeObjectAfterTheWayBack(t *testing.T) {
@@ -117,4 +160,13 @@ func TestAnImportFillsAViewAsItsOwner(t *testing.T) {
 	m.must("--check")
 	m.must("--switch")
 	cluster.Want("1|7", "TABLE report")
+}
+
+func TestOwnersThatMayNotUseASchema(t *testing.T) {
+	m, old, _ := start(t, `CREATE SCHEMA auth; CREATE TABLE auth.users (id int PRIMARY KEY); CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+		CREATE ROLE app; CREATE DOMAIN age AS int CHECK (VALUE > 0); CREATE TABLE profiles (name extensions.citext PRIMARY KEY, id int REFERENCES auth.users, age age);
+		ALTER TABLE profiles OWNER TO app; INSERT INTO auth.users VALUES (1); INSERT INTO profiles VALUES ('a', 1, 1)`, "")
+	m.fails("--check", "app may not use the schema extensions", "--accept 'code'")
+	old.Run("GRANT USAGE ON SCHEMA extensions TO app")
+	m.must("--switch")
 }

@@ -19,8 +19,11 @@ import (
 // restoring reports whether the statement seems to come from a dump, which makes a schema in an order of its own. Its steps
 // may then leave tables unwritable for a while, with a warning. No other role gets that far, since those may be anyone's tables.
 func (c *change) restoring() bool {
-	settings := c.Options.Settings
-	return Restoring(cmp.Or(settings.Get("role"), c.Options.Role), settings.Get("check_function_bodies"))
+	settings, role := c.Options.Settings, c.Options.Role
+	if !actsForOwners(c.before) { // an import takes other roles for its statements
+		role = cmp.Or(settings.Get("role"), role)
+	}
+	return Restoring(role, settings.Get("check_function_bodies"))
 }
 
 // Restoring reports whether a role with that value of check_function_bodies seems to restore a dump.

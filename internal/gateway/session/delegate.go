@@ -8,6 +8,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/plan"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
 
@@ -25,16 +26,39 @@ func (s *session) runLoneDDL(st *step, d *plan.DDL) error {
 	pinned := *d
 	pinned.Tree = tree.Clone(d.Tree)
 	pinned.Tree.GetRefreshMatViewStmt().Relation.Schemaname = view.Schema
-	s.delegateOID = owner.OID
-	defer func() {
-		s.delegateOID = 0
+	defer func(was uint32) {
+		s.delegateOID = was
 		s.adopt()
-	}()
+	}(s.delegateOID)
+	s.delegateOID = owner.OID
 	defer s.actAs(owner.Name)()
 	if err = s.runDDL(st, &pinned, true); errors.Is(err, txn.ErrStaleSchema) { // the owner may be another, and needs other backends
 		return txn.RestartOutdated()
 	}
 	return err
+}
+
+// mayBecome reports whether this is an import's session that restores no dump, between two transactions.
+func (s *session) mayBecome(checksBodies string) bool {
+	application, _ := s.settings.Current.Get("application_name")
+	return s.user == operator && application == importer && !ddl.Restoring(s.user, checksBodies) && !s.inBlock() && !s.started()
+}
+
+// become has backends log in as another role for the rest of the session, so that the code which an import meets has no other to go back to.
+func (s *session) become(name string) error {
+	if _, err := s.refresh(); err != nil {
+		return err
+	}
+	if _, err := s.check("role", &name, false); err != nil {
+		return err
+	}
+	role := s.env.Catalog.Role(name)
+	if role == nil {
+		return sqlerr.New("42501", "permission denied to set session authorization")
+	}
+	s.delegateOID = role.OID
+	s.adopt()
+	return nil
 }
 
 // delegate returns the view to refresh and the role to log in as, or nil for the session's own.

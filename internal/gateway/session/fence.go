@@ -7,6 +7,9 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
+// importer is the application_name of sluice import.
+const importer = "sluice import"
+
 // checkFence refuses what no trigger sees, such as a large object, once an import has moved the writes back to the old server.
 // The import marks that by a function, as for pg_sluice.check_import_fence.
 func (s *session) checkFence(p *plan.Plan) error {
@@ -15,7 +18,7 @@ func (s *session) checkFence(p *plan.Plan) error {
 	}
 	for _, f := range s.env.Catalog.Functions(nil, "sluice_import", "refuses_ddl") {
 		application, _ := s.settings.Current.Get("application_name")
-		if owner := s.env.Catalog.Role(operator); owner != nil && owner.OID == f.Owner && application != "sluice import" {
+		if owner := s.env.Catalog.Role(operator); owner != nil && owner.OID == f.Owner && application != importer {
 			return sqlerr.New("25006", "this database has been moved, and takes no more writes")
 		}
 	}

@@ -205,7 +205,7 @@ func (s *session) importSnapshot(name string) error {
 	if _, err := fmt.Sscanf(name, snapshotName, &at.Tick, &at.Counter, &version); err != nil || at.IsZero() || at.Tick >= now.Tick {
 		return sqlerr.New("22023", `invalid snapshot identifier: "%s"`, name)
 	}
-	if err := mayReplicate(cat.Role(s.user), "use a slot's snapshot"); err != nil {
+	if err := mayReplicate(cat.RoleByOID(s.userOID), "use a slot's snapshot"); err != nil {
 		return err
 	}
 	if version != cat.Version {

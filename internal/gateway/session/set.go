@@ -172,6 +172,8 @@ func (s *session) change(name string, value *string, local bool) error {
 		case value == nil: // a reset brings back the role that the session began with
 		case *value == s.user:
 			value = new("none")
+		case s.mayBecome(bodies):
+			return s.become(*value)
 		case !ddl.Restoring(s.user, bodies): // a dump names a right's grantor so, for which SET ROLE will do
 			return sqlerr.New("42501", "permission denied to set session authorization")
 		}

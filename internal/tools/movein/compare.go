@@ -23,7 +23,7 @@ type sum struct {
 func (s side) sum(ctx context.Context, columns, relation string) (all sum, err error) {
 	const sumSQL = `SELECT pg_catalog.count(*), coalesce(pg_catalog.sum(pg_catalog.textcat('x', pg_catalog.left(pg_catalog.md5(
 		pg_catalog.convert_to(ROW(%s)::pg_catalog.text, 'UTF8')), 16))::bit(64)::bigint), 0)::pg_catalog.text FROM ONLY %s v`
-	err = s.read(ctx, relation, fmt.Sprintf(sumSQL, columns, relation), func(query string) error {
+	err = s.read(ctx, relation, fmt.Sprintf(sumSQL, columns, relation), func(s side, query string) error {
 		return s.QueryRow(ctx, query).Scan(&all.rows, &all.hashes)
 	})
 	return all, err
@@ -55,9 +55,8 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 		}
 	}
 	tables := j.state.Tables
-	files, err1 := j.old.files(ctx, tables)
-	forced, err2 := j.cluster.texts(ctx, "SELECT "+nameSQL+relationsSQL+" AND relforcerowsecurity")
-	if err := errors.Join(err1, err2); err != nil {
+	files, err := j.old.files(ctx, tables)
+	if err != nil {
 		return err
 	}
 	at, snapshot, done, err := j.moment(ctx, f)
@@ -74,12 +73,6 @@ func (j *job) compare(ctx context.Context, f *follower) error {
 	}
 	var differing, compared atomic.Int64
 	err = inParallel(ctx, j.Jobs, f.way, snapshot, tables, func(ctx context.Context, w way, t apply.Table) error {
-		if !w.leader.isOld && slices.Contains(forced, t.Name) {
-			w.leader.owners = nil
-			if err := w.leader.run(ctx, "SET LOCAL ROLE "+reader); err != nil {
-				return err
-			}
-		}
 		leader, follower, err := w.sums(ctx, allColumns(t), t.Name)
 		if compared.Add(leader.rows); err != nil || leader == follower {
 			return err

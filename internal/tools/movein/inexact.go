@@ -38,7 +38,7 @@ func (s side) inexactAmong(ctx context.Context, parts []part, rows func(table st
 		p := parts[i]
 		var changed int64
 		if condition := rows(p.Table); condition != "" {
-			err = s.read(ctx, p.Table, p.Head+condition+p.Tail, func(query string) error { return s.QueryRow(ctx, query).Scan(&changed) })
+			err = s.read(ctx, p.Table, p.Head+condition+p.Tail, func(s side, query string) error { return s.QueryRow(ctx, query).Scan(&changed) })
 		}
 		if name := "values of " + p.Column; changed > 0 {
 			found = append(found, obstacle{name, "some " + name + " print with less than is stored, and would arrive so, as from a dump"})

@@ -1,7 +1,7 @@
 -- For each part of a column whose type may not read back as it prints: the table, the column's name, and a query that tells whether
 -- that is so for any of its values, before and after the place for a condition on its rows. $1 names the extensions' types that always do.
 WITH RECURSIVE parts (relation, quoted, name, type, head, tail) AS (
-  SELECT t.oid, t.name, attname, atttypid, format('SELECT %I FROM ONLY %s AS stored WHERE ', attname, t.oid::regclass), ''
+  SELECT t.oid, t.name, attname, atttypid, format('SELECT %I FROM ONLY %s AS stored WHERE ', attname, t.name), ''
   FROM (:TABLES) AS t JOIN pg_attribute ON attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
   UNION ALL SELECT relation, quoted, name, part, format('SELECT %s FROM (%s', step, head), tail || ') AS whole (v)' FROM parts JOIN pg_type y ON y.oid = type, LATERAL (
     SELECT typbasetype, 'v' WHERE typtype = 'd'

@@ -41,12 +41,8 @@ func (j *job) watchLayout(ctx context.Context, w way) (check func() error, err e
 
 // republish puts back in the cluster's publication the tables that a migration has made anew. The comparison shows whether they lack rows.
 func (j *job) republish(ctx context.Context) (added bool, _ error) {
-	names := make([]string, len(j.state.Tables))
-	for i, t := range j.state.Tables {
-		names[i] = t.Name
-	}
 	statements, err := j.cluster.texts(ctx, `SELECT format('ALTER PUBLICATION %I ADD TABLE ONLY %s', $1::text, name) FROM unnest($2::text[]) name
-		WHERE to_regclass(name) NOT IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $1 UNION ALL SELECT 0)`, j.name, names)
+		WHERE to_regclass(name) NOT IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $1 UNION ALL SELECT 0)`, j.name, names(j.state.Tables))
 	if err != nil {
 		return false, err
 	}

@@ -342,10 +342,16 @@ func (j *job) act(ctx context.Context) error {
 		return err
 	}
 	defer f.close()
-	if j.Action == Compare {
+	switch {
+	case j.Action != Compare:
+		return j.keepFollowing(ctx, f)
+	case w.leader.isOld:
 		return j.compare(ctx, f)
 	}
-	return j.keepFollowing(ctx, f)
+	return j.readingAsOwners(ctx, func() error {
+		f.leader.readings = j.cluster.readings
+		return j.compare(ctx, f)
+	})
 }
 
 // advance goes through the phases as far as the Action asks.

@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -29,9 +28,8 @@ var codedSQL string
 
 // coded is a row of owners.sql.
 type coded struct {
-	Name, Spelled, Owner string
-	Able                 bool
-	Needs                []string
+	Name, Spelled, Owner, Role string
+	Able                       bool
 }
 
 func (j *job) trusts() bool { return slices.Contains(j.state.Script.Accepted, trustsCode) }
@@ -43,55 +41,51 @@ func (j *job) codedRelations(ctx context.Context) ([]coded, error) {
 	return collect(ctx, j.old, pgx.RowToStructByPos[coded], strings.NewReplacer(":NAME", nameSQL, ":RELATIONS", relationsSQL).Replace(codedSQL))
 }
 
-// unableOwners has an obstacle for each of them whose owner lacks a right.
-func (j *job) unableOwners(ctx context.Context) (found []obstacle, err error) {
-	relations, err := j.codedRelations(ctx)
+// closedKeysSQL finds the schemas that a deletion must name, for its key's types and operators, and that the table's owner may not use.
+const closedKeysSQL = `SELECT DISTINCT '` + trustsCode + `', format('%s may not use the schema %s, which it needs in order to find rows of its %s: grant it USAGE', relowner::regrole, schema::regnamespace, t.oid::regclass)
+	FROM (SELECT c.*` + relationsSQL + ` AND relkind = 'r' AND relowner IN (SELECT oid FROM pg_roles WHERE NOT rolsuper)) t
+		LEFT JOIN pg_index ON indrelid = t.oid AND indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END, LATERAL (
+		SELECT typnamespace FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = t.oid AND attnum > 0 AND coalesce(attnum = ANY (indkey[:indnkeyatts - 1]), true)
+		UNION SELECT opcnamespace FROM pg_opclass WHERE oid = ANY (indclass)) AS needed (schema)
+	WHERE NOT has_schema_privilege(relowner, schema, 'USAGE') ORDER BY 2`
+
+// unableOwners has an obstacle for each relation whose owner lacks a right that acting for it takes.
+func (j *job) unableOwners(ctx context.Context) ([]obstacle, error) {
+	found, err1 := collect(ctx, j.old, pgx.RowToStructByPos[obstacle], closedKeysSQL)
+	relations, err2 := j.codedRelations(ctx)
 	for _, r := range relations {
 		if !r.Able {
 			found = append(found, obstacle{trustsCode, r.Owner + " may not read, fill and empty its own " + r.Spelled + ", whose code would run with the import's rights"})
 		}
 	}
-	return found, err
+	return found, errors.Join(err1, err2)
 }
 
-// acting is what a script needs in order to act for owners.
+// acting is what a script needs in order to act for owners. It is empty if the import uses its own rights.
 type acting struct {
-	// owners has those of the coded relations, by both their names.
-	owners             map[string]string
-	mark, lend, regain []string
+	mark []string
+	// owners has those of the coded relations, by both their names, and roles their plain names.
+	owners map[string]string
+	roles  []string
+	// signs are those of signs.sql.
+	signs []string
 }
+
+const tenantsSQL = `SELECT 'any' FROM pg_shdepend JOIN pg_database d ON d.oid = dbid JOIN pg_roles r ON r.oid = refobjid WHERE datname = current_database()
+	AND deptype = 'o' AND NOT rolsuper AND classid IN ('pg_class'::regclass, 'pg_proc'::regclass, 'pg_type'::regclass) LIMIT 1`
 
 func (j *job) readActing(ctx context.Context) (a acting, err error) {
+	tenants, err := j.old.qualified(ctx, tenantsSQL)
+	if len(tenants) == 0 || j.trusts() {
+		return a, err
+	}
 	relations, err1 := j.codedRelations(ctx)
-	others, err2 := j.old.tenantsTables(ctx)
-	if len(others) > 0 && !j.trusts() {
-		a.mark = []string{markSQL}
-	}
-	a.owners = map[string]string{}
+	a.mark, a.owners = []string{markSQL}, map[string]string{}
 	for _, r := range relations {
-		a.owners[r.Name], a.owners[r.Spelled] = r.Owner, r.Owner
-		for _, right := range r.Needs {
-			if grant := "GRANT " + right + " TO " + r.Owner; !slices.Contains(a.lend, grant) {
-				a.lend, a.regain = append(a.lend, grant), append(a.regain, "REVOKE "+right+" FROM "+r.Owner)
-			}
-		}
+		a.owners[r.Name], a.owners[r.Spelled], a.roles = r.Owner, r.Owner, append(a.roles, r.Role)
 	}
-	return a, errors.Join(err1, err2)
-}
-
-// foreignKey matches a dump's, and finds its table.
-var foreignKey = regexp.MustCompile(`^ALTER TABLE (?:ONLY )?((?:"[^"]*"|[^\s"])+)\s+ADD CONSTRAINT (?:"[^"]*"|[^\s"])+ FOREIGN KEY`)
-
-// withKeys has owners add their foreign keys, whose first check is a query of whoever does so.
-func (a acting) withKeys(statements []string) (all []string) {
-	for _, statement := range statements {
-		if m := foreignKey.FindStringSubmatch(statement); m != nil && a.owners[m[1]] != "" {
-			all = append(all, "SET SESSION AUTHORIZATION "+a.owners[m[1]], statement, "RESET SESSION AUTHORIZATION")
-		} else {
-			all = append(all, statement)
-		}
-	}
-	return all
+	a.signs, err = j.old.qualified(ctx, signsSQL)
+	return a, errors.Join(err1, err)
 }
 
 // tenantsTables returns the owners of the tables that are no superuser's.

@@ -1,5 +1,5 @@
--- The relations of ordinary roles whose reading or writing may run more than PostgreSQL's immutable functions: the name in both
--- spellings, the owner, whether that has the rights to do the import's work, and what it needs before the dump's rights are given.
+-- The relations of ordinary roles whose reading or writing may run more than PostgreSQL's immutable functions: the name and
+-- the owner, each in two spellings, and whether that role has the rights to do the import's work.
 WITH RECURSIVE relations AS (SELECT c.*, coalesce(pg_partition_root(c.oid), c.oid) AS root, :NAME AS name :RELATIONS AND relkind IN ('r', 'p', 'm')),
 inert AS (SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE provolatile = 'i' AND (p.oid < 16384 OR lanname IN ('c', 'internal'))),
 types (oid) AS (
@@ -16,12 +16,8 @@ coded AS (SELECT root FROM relations WHERE oid IN (
   SELECT relation FROM trees, regexp_matches(tree, ':((?:op)?funcid|resulttype) (\d+) ', 'g') m
     WHERE CASE m[1] WHEN 'resulttype' THEN m[2]::oid IN (TABLE types) ELSE m[2]::oid NOT IN (TABLE inert) END
   UNION ALL SELECT attrelid FROM pg_attribute WHERE atttypid IN (TABLE types)))
-SELECT name, r.oid::regclass::text, relowner::regrole::text,
-  has_schema_privilege(relowner, relnamespace, 'USAGE') AND (SELECT bool_and(has_table_privilege(relowner, r.oid, p)) FROM unnest('{SELECT, INSERT, DELETE}'::text[]) p),
-  ARRAY(SELECT 'USAGE ON SCHEMA ' || n.oid::regnamespace FROM pg_namespace n
-      WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'sluice_import') AND has_schema_privilege(relowner, n.oid, 'USAGE') AND NOT pg_has_role(relowner, nspowner, 'USAGE')
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (n.tableoid, n.oid, 'e'))
-    UNION SELECT 'REFERENCES ON ' || p.oid::regclass FROM pg_constraint JOIN pg_class p ON p.oid = confrelid WHERE conrelid = r.oid AND NOT pg_has_role(r.relowner, p.relowner, 'USAGE'))
+SELECT name, r.oid::regclass::text, relowner::regrole::text, pg_get_userbyid(relowner)::text,
+  has_schema_privilege(relowner, relnamespace, 'USAGE') AND (SELECT bool_and(has_table_privilege(relowner, r.oid, p)) FROM unnest('{SELECT, INSERT, DELETE}'::text[]) p)
 FROM relations r WHERE relowner IN (SELECT oid FROM pg_roles WHERE oid >= 16384 AND NOT rolsuper)
   -- A foreign key's first check plans a query on its parent too.
   AND (root IN (TABLE coded) OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = r.oid AND coalesce(pg_partition_root(confrelid), confrelid) IN (TABLE coded)))

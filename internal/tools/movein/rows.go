@@ -35,6 +35,7 @@ func inParallel[T any](ctx context.Context, jobs int, w way, snapshot string, it
 				return err
 			}
 			defer leader.close()
+			leader.snapshot = snapshot
 			follower, err := w.follower.again(ctx)
 			if err != nil {
 				return err
@@ -69,11 +70,7 @@ type file struct {
 }
 
 func (s side) files(ctx context.Context, tables []apply.Table) ([]file, error) {
-	var names []string
-	for _, t := range tables {
-		names = append(names, t.Name)
-	}
-	rows, _ := s.Query(ctx, filesSQL, names)
+	rows, _ := s.Query(ctx, filesSQL, names(tables))
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[file])
 }
 
@@ -128,7 +125,7 @@ func (j *job) copyRows(ctx context.Context) error {
 		for i := 0; err == nil && i < len(files); i++ {
 			if files[i].Node != last[i].Node && (copied[i].Swap(0) > 0 || round == 0) {
 				pieces = append(pieces, piece{table: i})
-				err = j.cluster.write(ctx, "DELETE FROM ONLY "+tables[i].Name)
+				err = j.cluster.transact(ctx, tables[i].Name, func() error { return j.cluster.run(ctx, "DELETE FROM ONLY "+tables[i].Name) })
 			}
 		}
 	}
@@ -170,21 +167,27 @@ func (j *job) copyPieces(ctx context.Context, snapshot string, pieces []piece, c
 
 // copy gives the rows of a query on a relation of the leader's to a table on the follower.
 func (w way) copy(ctx context.Context, relation, query string, into *apply.Table) (rows int64, err error) {
-	err = w.leader.read(ctx, relation, query, func(query string) error {
-		return w.follower.onUsersPath(ctx, func() (err error) {
-			if err = w.follower.run(ctx, "BEGIN; "+w.follower.guard); err == nil {
-				err = w.follower.asOwner(ctx, relation, func() (err error) {
-					rows, err = w.pipe(ctx, query, into)
-					return err
-				})
-			}
-			if err != nil {
-				return errors.Join(err, w.follower.run(ctx, "ROLLBACK"))
-			}
-			return w.follower.run(ctx, "COMMIT")
+	err = w.leader.read(ctx, relation, query, func(leader side, query string) error {
+		return w.follower.transact(ctx, relation, func() (err error) {
+			rows, err = way{leader, w.follower}.pipe(ctx, query, into)
+			return err
 		})
 	})
 	return rows, err
+}
+
+// transact changes one of the cluster's relations in a transaction of its own.
+func (s side) transact(ctx context.Context, relation string, work func() error) error {
+	return s.onUsersPath(ctx, func() error {
+		err := s.run(ctx, "BEGIN; "+s.guard)
+		if err == nil {
+			err = s.asOwner(ctx, relation, work)
+		}
+		if err != nil {
+			return errors.Join(err, s.run(ctx, "ROLLBACK"))
+		}
+		return s.run(ctx, "COMMIT")
+	})
 }
 
 func (w way) pipe(ctx context.Context, query string, into *apply.Table) (rows int64, err error) {

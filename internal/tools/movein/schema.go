@@ -69,10 +69,19 @@ type script struct {
 func (j *job) readScript(ctx context.Context) (s script, err error) {
 	s.Roles, s.LeftBehind, err = j.readRoles(ctx)
 	before, rights, err1 := j.dump(ctx, "pre-data")
-	after, laterRights, err2 := j.dump(ctx, "post-data")
-	owners, laterOwners, err3 := j.readOwners(ctx, after)
+	later, laterRights, err2 := j.dump(ctx, "post-data")
+	owners, laterOwners, err3 := j.readOwners(ctx, texts(later))
 	access, err4 := j.old.qualified(ctx, accessSQL)
 	a, err5 := j.readActing(ctx)
+	reset := []string{"RESET ALL"}
+	making := slices.Concat(texts(before), reset, split(j.Placement))
+	refreshes := slices.DeleteFunc(texts(later), func(text string) bool { return !isRefresh(text) })
+	after, makers := a.asOwners(slices.DeleteFunc(later, func(s owned) bool { return isRefresh(s.text) }))
+	var lend, regain []string
+	if a.mark != nil && err == nil {
+		making = asMaker(making)
+		lend, regain, err = j.old.loans(ctx, append(makers, a.roles...), after)
+	}
 	// No role may log in while sluice still owns its functions.
 	var bar, roles, admit []string
 	for _, line := range s.Roles {
@@ -85,30 +94,33 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 			roles = append(roles, line.Make)
 		}
 	}
-	reset := []string{"RESET ALL"}
 	// The first suspension is for forced row security, and the second for the triggers that are made after the rows.
 	suspend := []string{"SELECT sluice.suspend_triggers(true)"}
-	s.Before = slices.Concat(a.mark, bar, roles, before, owners, a.lend, reset, split(j.Placement), suspend)
+	s.Before = slices.Concat(a.mark, bar, roles, making, owners, lend, suspend)
 	// A new owner gets all rights of the former one, so the rights come last.
 	// A view's query runs as its owner, so it waits for both.
-	refreshes := slices.DeleteFunc(slices.Clone(after), func(text string) bool { return !isRefresh(text) })
-	s.After = slices.Concat(a.withKeys(slices.DeleteFunc(after, isRefresh)), laterOwners, a.regain, admit, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
+	s.After = slices.Concat(after, laterOwners, regain, admit, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
 	s.Accepted, s.Owners = j.state.Script.Accepted, a.owners
 	return s, cmp.Or(err, err1, err2, err3, err4, err5)
 }
 
 // readOwners returns the statements of ownersSQL. An object gets its owner before any rows come, unless it is made after them.
 func (j *job) readOwners(ctx context.Context, after []string) (early, late []string, err error) {
-	type owned struct{ Give, Make string }
-	objects, err := collect(ctx, j.old, pgx.RowToStructByPos[owned], ownersSQL)
+	type object struct{ Give, Make string }
+	objects, err := collect(ctx, j.old, pgx.RowToStructByPos[object], ownersSQL)
 	for _, o := range objects {
-		if slices.ContainsFunc(after, func(statement string) bool { return strings.HasPrefix(statement, o.Make) }) {
+		if makes(after, o.Make) {
 			late = append(late, o.Give)
 		} else {
 			early = append(early, o.Give)
 		}
 	}
 	return early, late, err
+}
+
+// makes reports whether one of the statements begins so.
+func makes(statements []string, beginning string) bool {
+	return slices.ContainsFunc(statements, func(statement string) bool { return strings.HasPrefix(statement, beginning) })
 }
 
 func isRefresh(statement string) bool {
@@ -118,7 +130,9 @@ func isRefresh(statement string) bool {
 var (
 	psqlGuard     = regexp.MustCompile(`(?m)^\\(un)?restrict \w{63}$`)
 	defaultsOwner = regexp.MustCompile(`^ALTER DEFAULT PRIVILEGES FOR ROLE (("[^"]*")+|\S+)`)
-	authorization = regexp.MustCompile(`^(RE)?SET SESSION AUTHORIZATION`)
+	authorization = regexp.MustCompile(`^(RE)?SET (SESSION AUTHORIZATION|ROLE)`)
+	// nextOwner matches the line before a dump's objects of one owner. Those for grantors have no string.
+	nextOwner = regexp.MustCompile(`(?s)^SET SESSION AUTHORIZATION (?:DEFAULT|'(.*)');?$`)
 	// grantee matches a dump's GRANT or REVOKE, and finds its role.
 	grantee    = regexp.MustCompile(`(?s)^(?:GRANT|REVOKE) .* (?:TO|FROM) ((?:"[^"]*")+|[^\s";]+)(?: WITH GRANT OPTION)?;?$`)
 	ownTrigger = regexp.MustCompile(`^(CREATE (EVENT )?TRIGGER|ALTER EVENT TRIGGER|ALTER TABLE .* ENABLE ALWAYS TRIGGER) sluice_import_`)
@@ -127,7 +141,7 @@ var (
 )
 
 // dump returns a section's statements, with those for rights apart.
-func (j *job) dump(ctx context.Context, section string) (statements, rights []string, err error) {
+func (j *job) dump(ctx context.Context, section string) (statements []owned, rights []string, err error) {
 	var owner string
 	if err := j.old.QueryRow(ctx, "SELECT datdba::regrole::text FROM pg_database WHERE datname = current_database()").Scan(&owner); err != nil {
 		return nil, nil, err
@@ -136,8 +150,13 @@ func (j *job) dump(ctx context.Context, section string) (statements, rights []st
 	if err != nil {
 		return nil, nil, err
 	}
+	tenants, err := j.old.texts(ctx, "SELECT rolname FROM pg_roles WHERE NOT rolsuper AND oid >= 16384")
+	if err != nil {
+		return nil, nil, err
+	}
+	var tenant string
 	var complaint bytes.Buffer
-	command := exec.CommandContext(ctx, j.PgDump, "--section="+section, "--no-owner", "--no-publications", "--no-subscriptions", "--no-tablespaces",
+	command := exec.CommandContext(ctx, j.PgDump, "--section="+section, "--use-set-session-authorization", "--no-publications", "--no-subscriptions", "--no-tablespaces",
 		"--encoding=UTF8", "--exclude-schema=sluice_import", "--no-password", "--dbname="+j.From)
 	command.Stderr = &complaint
 	out, err := command.Output()
@@ -157,10 +176,14 @@ func (j *job) dump(ctx context.Context, section string) (statements, rights []st
 			if !slices.Contains(superusers, role) {
 				rights = append(rights, text[:m[2]]+role+text[m[3]:])
 			}
+		case nextOwner.MatchString(text):
+			if tenant = strings.ReplaceAll(nextOwner.FindStringSubmatch(text)[1], "''", "'"); !slices.Contains(tenants, tenant) {
+				tenant = ""
+			}
 		case authorization.MatchString(text):
 			rights = append(rights, text)
 		case !ownTrigger.MatchString(text):
-			statements = append(statements, text)
+			statements = append(statements, owned{text, tenant})
 		}
 	}
 	return statements, rights, nil

@@ -47,6 +47,10 @@ type side struct {
 	guard string
 	// owners are the roles that work on some of the cluster's relations; see owners.go.
 	owners map[string]string
+	// readings is set while the cluster leads and is read; see leading.go.
+	readings map[string]reading
+	// snapshot is the one that its transactions import, if any.
+	snapshot string
 }
 
 func configure(dsn string, more ...map[string]string) (*pgx.ConnConfig, error) {
@@ -68,7 +72,7 @@ func connect(ctx context.Context, config *pgx.ConnConfig) (side, error) {
 // again opens another connection to the same side.
 func (s side) again(ctx context.Context) (side, error) {
 	other, err := connect(ctx, s.config)
-	other.isOld, other.path, other.guard, other.owners = s.isOld, s.path, s.guard, s.owners
+	other.isOld, other.path, other.guard, other.owners, other.readings = s.isOld, s.path, s.guard, s.owners, s.readings
 	return other, err
 }
 
@@ -134,6 +138,14 @@ func (s side) tables(ctx context.Context) (tables []apply.Table, err error) {
 		err = json.Unmarshal([]byte("["+strings.Join(texts, ",")+"]"), &tables)
 	}
 	return tables, err
+}
+
+func names(tables []apply.Table) []string {
+	all := make([]string, len(tables))
+	for i, t := range tables {
+		all[i] = t.Name
+	}
+	return all
 }
 
 // publish makes a publication anew. It locks one table at a time.
@@ -209,7 +221,8 @@ func (s side) stopLeading(ctx context.Context, name string) error {
 // clean removes all that the import has made for itself, and so lets the side take writes.
 func (s side) clean(ctx context.Context, name string) error {
 	drops, err := s.texts(ctx, dropTriggersSQL+`
-		UNION ALL SELECT 'DROP OWNED BY `+reader+`; DROP ROLE `+reader+`' FROM pg_roles WHERE rolname = '`+reader+`' AND NOT $1`, s.isOld)
+		UNION ALL SELECT 'DROP OWNED BY `+reader+`; DROP ROLE `+reader+`' FROM pg_roles WHERE rolname = '`+reader+`' AND NOT $1
+		UNION ALL SELECT '`+dismissSQL+`' FROM pg_roles WHERE rolname = '`+maker+`' AND NOT $1`, s.isOld)
 	if err == nil {
 		err = s.stopLeading(ctx, name)
 	}

@@ -125,7 +125,7 @@ func (j *job) beginWayBack(ctx context.Context) (err error) {
 }
 
 func (j *job) switchBack(ctx context.Context) error {
-	return j.changeLeader(ctx, way{j.cluster, j.old}, j.carryRolesBack, returning, "")
+	return j.readingAsOwners(ctx, func() error { return j.changeLeader(ctx, way{j.cluster, j.old}, j.carryRolesBack, returning, "") })
 }
 
 // changeLeader hands over, does some last work, and enters the phase in which the fenced side no longer leads.

@@ -63,9 +63,11 @@ const readerSQL = `CREATE TEMP VIEW sluice_rows AS %s; GRANT SELECT ON pg_temp.s
 
 // read gives work a query with the rows of one on a user's relation. Planning that may run the code of the relation's indexes
 // and statistics. So on the old server a function of its owner does it, and all that this code leaves behind is rolled back.
-func (s side) read(ctx context.Context, relation, query string, work func(query string) error) error {
-	if !s.isOld {
-		return s.onUsersPath(ctx, func() error { return s.asOwner(ctx, relation, func() error { return work(query) }) })
+func (s side) read(ctx context.Context, relation, query string, work func(s side, query string) error) error {
+	if s.readings != nil {
+		return s.readAsOwner(ctx, relation, query, work)
+	} else if !s.isOld {
+		return s.onUsersPath(ctx, func() error { return s.asOwner(ctx, relation, func() error { return work(s, query) }) })
 	}
 	begin, undo := "BEGIN", "ROLLBACK"
 	if s.PgConn().TxStatus() != 'I' {
@@ -74,7 +76,7 @@ func (s side) read(ctx context.Context, relation, query string, work func(query 
 	give := fmt.Sprintf("BEGIN EXECUTE 'ALTER FUNCTION pg_temp.sluice_rows OWNER TO ' || (SELECT relowner::regrole FROM pg_class WHERE oid = %s::regclass); END", sqltext.Literal(relation))
 	err := s.run(ctx, begin+"; "+fmt.Sprintf(readerSQL, query, s.path, sqltext.Literal(give)))
 	if err == nil {
-		err = work("SELECT (r).* FROM (SELECT pg_temp.sluice_rows() OFFSET 0) AS rows (r)")
+		err = work(s, "SELECT (r).* FROM (SELECT pg_temp.sluice_rows() OFFSET 0) AS rows (r)")
 	}
 	return errors.Join(err, s.run(ctx, undo))
 }
