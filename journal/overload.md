@@ -175,7 +175,7 @@ About 130 µs of a gateway on these machines. System calls are 37% of it, and ro
 
 Behind 300 idle writers on a shard, reads went on, but an autocommit write was refused after 5 s. Four backends are now kept for transactions that come whole. Of 412 such writes none failed.
 
-Waiters for a range of rows are not solved at every size. With 300 nobody gets an error. With 1,000, over half of them fail, before these changes and after, probably because each keeps a backend for 100 ms whenever it tries again. [Bystanders are refused too](bugs/range-waiters-crowd-out-others.md).
+Waiters for a range of rows are not solved at every size. With 300 nobody gets an error. With 1,000, over half of them fail, before these changes and after, probably because each keeps a backend for 100 ms whenever it tries again. [Bystanders were refused too, until a later fix](bugs/range-waiters-crowd-out-others.md).
 
 ## Rows that left during a failover
 

@@ -1,13 +1,16 @@
-# A crowd that waits for a range of rows gets others refused
-
-**This bug is open.** It loses nothing and answers nothing wrongly.
+# A crowd that waited for a range of rows got others refused
 
 **Found by** a model measuring [overload](../overload.md#idle-writers).
 
-**How it shows.** One transaction holds a range of rows, and 800 sessions update that range, on a shard with 16 backends. Half of them get 53300, and so do inserts into another table.
+**How it showed.** One transaction held a range of rows, and 800 sessions updated that range, on a shard with 16 backends. Half of them got 53300, and so did inserts into another table.
 
-**Cause.** Only PostgreSQL knows whom such a statement waits for. So each takes a backend, and keeps it for 100 ms before it is parked. It does so again whenever its blocker ends, and at least every 2 s. Others queue for a backend behind them, and give up after 5 s.
+**Cause.** Only PostgreSQL knows whom such a statement waits for. So each took a backend, and kept it for 100 ms before it was parked. It did so again whenever its blocker ended, and at least every 2 s. Others queued for a backend behind them, and gave up after 5 s.
 
-**What was weighed.** Those that try again could share a quarter of the backends. But they would then be refused in crowds that all get through today, and a first try cannot be told from a bystander's. Parking at the first look would undo statements that only wait for a commit, just when backends are short. Neither was built.
+**Fix.** Two ways had been weighed and left, and each needed one more condition. Both apply only while backends are short.
 
-**Test.** `TestBystandersInACrowdThatWaitsForARangeOfRows` in `test/transactions` is expected to fail.
+- Parking at the first look would undo statements that only wait for a commit. So a statement is parked then only if others are parked already for its blocker, or for the one that its blocker waits for.
+- Giving those that try again a quarter of the backends would have them refused. So the rest stay parked, which has no limit but `lock_timeout`, and each try that ends wakes the oldest whose blocker has let go.
+
+**Cost.** A first try still takes a backend for 10 ms and a look. After its blocker ends, a crowd runs on a quarter to a half of the backends.
+
+**Tests.** `TestACrowdThatWaitsForRowsLeavesBackendsToOthers` in `internal/shard/core`, and `TestBystandersInACrowdThatWaitsForARangeOfRows` in `test/transactions`.

@@ -2,7 +2,6 @@ package transactions
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -39,7 +38,9 @@ func TestWaitersForRowsElsewhereLeaveBackendsToOthers(t *testing.T) {
 	waiters.Wait()
 }
 
-// Each waiter keeps one of 12 backends for 100 ms before it is parked, so the crowd needs longer than a new transaction waits.
+// If each waiter kept one of 12 backends for 100 ms, the crowd would need longer than a new transaction waits.
+//
+//test:load
 func TestBystandersInACrowdThatWaitsForARangeOfRows(t *testing.T) {
 	const crowd, every = 1000, 10
 	small := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, ShardFlags: []string{"--max-backends=16"}})
@@ -52,16 +53,13 @@ func TestBystandersInACrowdThatWaitsForARangeOfRows(t *testing.T) {
 	const add = "UPDATE wanted SET n = n + 1 WHERE id BETWEEN 2 AND 5"
 	holder.Run("BEGIN; " + add)
 	var waiters, bystanders sync.WaitGroup
-	var refused atomic.Bool
 	for i, s := range sessions {
 		if i%every != 0 {
 			waiters.Go(func() { _, _ = s.Try(add) })
 			continue
 		}
 		bystanders.Go(func() {
-			if _, err := s.Try("BEGIN; INSERT INTO visits VALUES (1)"); testcluster.SQLState(err) == "53300" {
-				refused.Store(true)
-			} else if err != nil {
+			if _, err := s.Try("BEGIN; INSERT INTO visits VALUES (1)"); err != nil {
 				t.Error(err)
 			}
 			s.Run("ROLLBACK")
@@ -70,5 +68,4 @@ func TestBystandersInACrowdThatWaitsForARangeOfRows(t *testing.T) {
 	bystanders.Wait()
 	holder.Run("COMMIT")
 	waiters.Wait()
-	testcluster.KnownBug(t, "range-waiters-crowd-out-others", refused.Load())
 }

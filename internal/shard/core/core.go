@@ -62,6 +62,8 @@ type Core struct {
 	// keepers has the branches with sessions' advisory locks.
 	keepers  map[txid.Key]*Branch
 	branches int
+	// retrying counts the Requests that were parked for rows, and are trying again.
+	retrying int
 	searches uint64
 
 	// durable is how far the WAL is durable.

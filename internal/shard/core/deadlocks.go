@@ -80,8 +80,8 @@ func (c *Core) inspected(b *Branch, seen *Inspection) {
 		c.watch(b)
 	} else if len(blockers) > 0 {
 		c.search(b)
-		if (seen.OnTable || c.shares.short() && c.now-b.since >= firstUnpark) && !b.parking.wanted && b.mayPark() {
-			c.beginParking(b, blockers)
+		if (seen.OnTable || c.shares.short() && c.waitsLong(b)) && !b.parking.wanted && b.mayPark() {
+			c.beginParking(b, blockers, !seen.OnTable)
 		}
 	}
 }

@@ -50,3 +50,55 @@ func TestAStatementThatALockerHasOvertakenStaysLongerInTheQueue(t *testing.T) {
 		locker.run()
 	}
 }
+
+func TestACrowdThatWaitsForRowsLeavesBackendsToOthers(t *testing.T) {
+	const backends, crowd = 16, 40
+	r := newRig(t, backends)
+	holder := r.client().send(shardwire.Request{}, update(1)).run()
+	for key := range uint64(backends / 2) { // so that backends are short
+		r.client().send(shardwire.Request{}, insertTicket(key)).run()
+	}
+	unnamed := update(1)
+	unnamed.Access.Row = 0
+	var waiters []*client
+	for i := range crowd {
+		c := r.client().send(shardwire.Request{}, unnamed)
+		if i == 0 {
+			r.pass(firstUnpark)
+		}
+		if r.step(Event{Kind: Inspected, Branch: &c.Branch, Inspection: &Inspection{Blocked: true, Blockers: []*Branch{&holder.Branch}}}); !c.parking.wanted {
+			t.Fatalf("waiter %d keeps its backend", i)
+		}
+		c.running, c.Result = false, Result{Failure: Cancellation(), Open: true}
+		c.event(Ran)
+		c.run().expectWaiting()
+		waiters = append(waiters, c)
+	}
+	trying := func() (all []*client) {
+		for _, c := range waiters {
+			if c.running {
+				all = append(all, c)
+			}
+		}
+		return all
+	}
+	for range 2 * startingPatience / slowestUnpark {
+		if r.pass(slowestUnpark); len(trying()) != backends/4 {
+			t.Fatalf("%d try again", len(trying()))
+		}
+	}
+	bystander := r.client().send(shardwire.Request{}, insertTicket(99))
+	if !bystander.running {
+		t.Error("a bystander gets no backend")
+	}
+
+	// Each that ends lets the next one try, with no alarm.
+	holder.event(HungUp)
+	holder.run()
+	for range crowd {
+		c := trying()[0]
+		c.run().expect(shardwire.None)
+		c.event(HungUp)
+		c.run()
+	}
+}
