@@ -12,7 +12,7 @@
 
 Trying other bytes showed that printing them can also crash PostgreSQL, and this release prints them right at `ALTER TYPE`. So DDL now refuses to give a field a type with other bytes while a stored constant holds that row, however deeply. It first asks `pg_depend`, so that an ordinary change of a column reads no expression.
 
-**Left.** An upgrade cannot tell such bytes without printing them, and a block can read them before its DDL is checked. That is the known issue `altered-constant-crashes-shard`.
+**Left.** An upgrade cannot tell such bytes without printing them. [Blocks](block-reads-altered-constant.md) followed later.
 
 **Cost.** One pass over the stored expressions in each upgrade.
 

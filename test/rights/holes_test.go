@@ -1,6 +1,7 @@
 package rights_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -188,4 +189,31 @@ func TestNoFieldIsAlteredUnderAConstant(t *testing.T) {
 	s.Run("CREATE FUNCTION f(r t DEFAULT '(1,2000000000)', p pair DEFAULT '(1,2,x)') RETURNS text RETURN (p).a")
 	s.Fails("0A000", "ALTER TABLE t ALTER b TYPE text")
 	s.RunEach("ALTER TYPE pair ALTER ATTRIBUTE c TYPE text", "DROP FUNCTION f", "ALTER TYPE pair ALTER ATTRIBUTE b TYPE text", "ALTER TABLE t ALTER b TYPE text")
+}
+
+// The bytes of these constants would crash PostgreSQL as text.
+func TestNoBlockAltersAFieldUnderAConstant(t *testing.T) {
+	s := newScene(t, testcluster.Options{}).tenant
+	const (
+		define = "CREATE TYPE pair AS (a int, b int); CREATE TABLE t (a int, b int); CREATE FUNCTION f(p pair[] DEFAULT '{\"(1,2000000000)\"}', r t DEFAULT '(1,2000000000)') RETURNS int RETURN 1; "
+		block  = "DO $$BEGIN %s; PERFORM pg_get_functiondef('f'::regproc); END$$"
+	)
+	changes := []string{"ALTER TYPE pair ALTER ATTRIBUTE b TYPE text", "ALTER TABLE t ALTER b TYPE text", "ALTER TYPE pair RENAME ATTRIBUTE b TO c; ALTER TYPE pair ALTER ATTRIBUTE c TYPE text"}
+	for _, change := range changes {
+		s.Fails("0A000", fmt.Sprintf(block, define+change))
+	}
+	s.Run(define + "INSERT INTO t VALUES (1, 2)")
+	for _, change := range append(changes, "ALTER TABLE t ALTER b TYPE text USING pg_get_functiondef('f'::regproc)") {
+		s.Fails("0A000", fmt.Sprintf(block, change))
+	}
+	s.Run(block, "ALTER TYPE pair ADD ATTRIBUTE d text, DROP ATTRIBUTE a; ALTER TABLE t ADD d int")
+	s.Run("DO $$BEGIN DROP FUNCTION f; %s; %s; END$$", changes[0], changes[1])
+}
+
+func TestAVariableOutlivesItsFieldsType(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1}).Session(t, 0)
+	s.Run("CREATE TYPE pair AS (a int, b int)")
+	// The bytes give a negative length, for which PostgreSQL only fails. Others crash it.
+	_, err := s.Try(`DO $$DECLARE p pair[] := '{"(1,4)"}'; BEGIN ALTER TYPE pair ALTER ATTRIBUTE b TYPE text; PERFORM p::text; END$$`)
+	testcluster.KnownBug(t, "altered-constant-crashes-shard", testcluster.SQLState(err) == "XX000")
 }

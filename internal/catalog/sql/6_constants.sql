@@ -14,14 +14,11 @@ BEGIN
   END LOOP;
 END $$;
 
--- Compares some row types with their last descriptions.
-CREATE FUNCTION pg_sluice.keep_constants(types oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  altered oid[] := ARRAY(SELECT t.oid FROM pg_type t, LATERAL (SELECT description FROM sluice.objects WHERE key = 't' || t.oid OFFSET 0) o,
-      ROWS FROM (jsonb_array_elements_text(description -> 'FieldNames'), jsonb_array_elements_text(description -> 'Fields')) AS was (name, type),
-      LATERAL (SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attname = was.name::name OFFSET 0) a
-    WHERE t.oid = ANY (types) AND typtype = 'c' AND atttypid <> was.type::oid
-      AND NOT EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget, castmethod) = (was.type::oid, atttypid, 'b')));
+CREATE FUNCTION pg_sluice.has_same_bytes(was oid, now oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN was = now OR EXISTS (SELECT FROM pg_cast WHERE (castsource, casttarget, castmethod) = (was, now, 'b'));
+
+-- Refuses if a stored constant holds one of some row types, whose fields have been altered.
+CREATE FUNCTION pg_sluice.refuse_constants(altered oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF altered = '{}' THEN
     RETURN;
@@ -35,6 +32,42 @@ BEGIN
     PERFORM sluice.refuse(format('%s has a constant that the new type would make unreadable', object), 'Drop it first, or write the constant as ROW(...).')
       FROM pg_sluice.stored_trees() WHERE tree ~ format('\{CONST :consttype (%s) [^}]* :constisnull false ', array_to_string(altered, '|'));
   END IF;
+END $$;
+
+-- Compares some row types with their last descriptions.
+CREATE FUNCTION pg_sluice.keep_constants(types oid[]) RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM pg_sluice.refuse_constants(ARRAY(SELECT t.oid FROM pg_type t, LATERAL (SELECT description FROM sluice.objects WHERE key = 't' || t.oid OFFSET 0) o,
+      ROWS FROM (jsonb_array_elements_text(description -> 'FieldNames'), jsonb_array_elements_text(description -> 'Fields')) AS was (name, type),
+      LATERAL (SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attname = was.name::name OFFSET 0) a
+    WHERE t.oid = ANY (types) AND typtype = 'c' AND atttypid <> was.type::oid AND NOT pg_sluice.has_same_bytes(was.type::oid, atttypid)));
+END $$;
+
+-- A block goes on after its command, and no description has what it has made or renamed. So there each command is checked, as is a rewrite before it computes anything.
+CREATE FUNCTION pg_sluice.guard_fields() RETURNS event_trigger LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  IF sluice.changing() IS DISTINCT FROM 'block' THEN
+    RETURN;
+  ELSIF tg_event = 'ddl_command_start' THEN
+    INSERT INTO sluice.used_fields SELECT attrelid, attnum, t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+      WHERE t.oid >= 16384 AND typnamespace <> 'sluice'::regnamespace
+        AND EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid IN (t.oid, typarray) AND deptype = 'n' OFFSET 0)
+    ON CONFLICT DO NOTHING;
+    RETURN;
+  END IF;
+  PERFORM pg_sluice.refuse_constants(ARRAY(SELECT row_type FROM sluice.used_fields JOIN pg_attribute ON (attrelid, attnum) = (relation, number)
+    WHERE NOT attisdropped AND NOT pg_sluice.has_same_bytes(type, atttypid)));
+  DELETE FROM sluice.used_fields WHERE tg_event = 'ddl_command_end';
+END $$;
+
+DO $$
+DECLARE
+  event text;
+BEGIN
+  FOR event IN SELECT * FROM unnest('{ddl_command_start, table_rewrite, ddl_command_end}'::text[]) e WHERE 'sluice_guard_fields_' || e NOT IN (SELECT evtname FROM pg_event_trigger) LOOP
+    EXECUTE format('CREATE EVENT TRIGGER sluice_guard_fields_%s ON %1$s WHEN TAG IN (''ALTER TABLE'', ''ALTER TYPE'') EXECUTE FUNCTION pg_sluice.guard_fields()', event);
+    EXECUTE format('ALTER EXTENSION plpgsql ADD EVENT TRIGGER sluice_guard_fields_%s', event);
+  END LOOP;
 END $$;
 
 -- Stands in for one that cannot be read.
