@@ -20,6 +20,7 @@ const openSQL = `
 // reasons says why each of those may be open.
 var reasons = map[string]string{
 	"backend_database_privilege": "it is has_database_privilege",
+	"forget_prepared":            "it is DEALLOCATE of what the caller's own code has prepared",
 	"use_code_path":              "it only sets the caller's own search path, from settings that pg_db_role_setting shows too",
 	"backend_indexdef":           "it is pg_get_indexdef",
 	"backend_functiondef":        "it is pg_get_functiondef",

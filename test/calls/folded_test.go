@@ -162,3 +162,22 @@ func TestUnseenCodeLeavesNothingToOtherSessions(t *testing.T) {
 		s.Want("1", read)
 	}
 }
+
+// No guard sees these commands. There are so few backends that sessions must take over each other's.
+func TestNestedDynamicSQLLeavesNoPreparedStatement(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1, ShardFlags: []string{"--max-backends=4"}})
+	s, other := c.Session(t, 0), c.Session(t, 0)
+	s.Run(`CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'; CREATE TABLE t AS SELECT 7 AS n`)
+	other.Run("PREPARE theirs AS TABLE t")
+	const nested = "SELECT run($$DO 'BEGIN EXECUTE reverse(''%s''); END'$$)"
+	for range 5 {
+		other.Want("7", "EXECUTE theirs")
+		s.Run(nested, "TCELES SA enim ERAPERP")
+		for _, session := range []testcluster.Session{s, other} {
+			session.Fails("26000", "SELECT run('EXECUTE mine')", "SELECT run('EXECUTE theirs')")
+		}
+		other.Want("7", "EXECUTE theirs")
+		s.Run(nested, "LLA ETACOLLAED")
+	}
+	other.Run("INSERT INTO t VALUES (8)")
+}

@@ -125,3 +125,13 @@ BEGIN
   END IF;
   RETURN false;
 END $$;
+
+-- A text can hide its PREPARE from that, as in a further EXECUTE. So the node calls this after the transaction. Its own statements do not come from SQL.
+CREATE FUNCTION sluice.forget_prepared() RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  prepared text;
+BEGIN
+  FOR prepared IN SELECT name FROM pg_prepared_statement() WHERE from_sql LOOP
+    EXECUTE format('DEALLOCATE %I', prepared);
+  END LOOP;
+END $$;

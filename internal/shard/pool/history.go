@@ -14,6 +14,8 @@ type Conduct struct {
 	Forgets bool
 	// Folds says that its plans, or those of its functions, may hold a result that has changed since.
 	Folds bool
+	// Unread says that, unless Traceless, it may run SQL which nobody has read.
+	Unread bool
 	// KeepsLocks says that, although Traceless, it may leave session-level advisory locks.
 	KeepsLocks bool
 }

@@ -16,6 +16,8 @@ type loan struct {
 	touched []string
 	// traced says that a statement has run that may have left anything behind.
 	traced bool
+	// unread says that one may have run PREPARE.
+	unread bool
 	// locked says that there may be session-level advisory locks.
 	locked bool
 	// misled says that queueCheck's statement has failed.
@@ -195,6 +197,7 @@ func (b *Backend) Record(c Conduct) {
 	l := &b.loan
 	b.history.record(l.Demand, l.current, c, b.server.declarationsAt(l.Schema))
 	l.traced = l.traced || !c.Traceless
+	l.unread = l.unread || c.Unread && !c.Traceless
 	l.locked = l.locked || l.traced || c.KeepsLocks
 }
 
@@ -219,6 +222,10 @@ func (b *Backend) Finish() {
 			b.QueueOwn(sql)
 		}
 		b.lasting, b.loan.traced = plain, false
+	}
+	if b.loan.unread {
+		b.QueueOwn("SELECT sluice.forget_prepared()")
+		b.loan.unread = false
 	}
 	if b.loan.locked {
 		b.QueueOwn("SELECT sluice.backend_unlock_all()")
