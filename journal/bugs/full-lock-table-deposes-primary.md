@@ -19,6 +19,6 @@ The ledger also compared two transactions' advisory locks pair by pair, under th
 
 **Cost.** 1,000 advisory locks took 19 ms for 16, and 20,000 took 0.30 s for 0.22. A transaction with over about 25,000 needs a higher `max_locks_per_transaction`, as it does on a default PostgreSQL.
 
-**What is left.** Queries that together take over 200,000 locks within two seconds can still fill the table, until the first of them fails. So can over 100 sessions that each hold all their 1,024 session-level locks, since those are never taken away (`session-locks-fill-lock-table`).
+**What is left.** Queries that together take over 200,000 locks within two seconds can still fill the table, until the first of them fails. Session-level locks got [a limit of their own](session-locks-fill-lock-table.md).
 
 **Tests.** `TestAdvisoryLocksLeaveTheLockTableToOthers` and `TestTransactionThatNearlyFillsTheLockTableGivesWay`.

@@ -165,3 +165,59 @@ func TestALockUnderANewRoleKeepsTheOthers(t *testing.T) {
 	s.RunEach("select pg_advisory_lock(7951)", "begin; create role fresh; grant fresh to sluice; set local role fresh", "select pg_advisory_lock(7952)", "rollback")
 	connect(t, 1).Want("f|f", "select pg_try_advisory_xact_lock(7951), pg_try_advisory_xact_lock(7952)")
 }
+
+func TestSessionsLocksLeaveTheLockTableToOthers(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	// A real table would take a minute to fill.
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Run("create or replace function sluice.lock_table_size() returns bigint stable return 1000")
+	other := c.Session(t, 0)
+	other.Run("create table work (n int)")
+	const take = "select count(pg_advisory_lock(%d, n)) from generate_series(1, 200) n"
+	holders := []testcluster.Session{c.Session(t, 0), c.Session(t, 0), c.Session(t, 0)}
+	holders[0].Run(take, 1)
+	holders[1].Run(take, 2)
+	holders[2].Fails("53200", fmt.Sprintf(take, 3))
+	other.Want("t", "select count(*) between 500 and 532 from pg_locks where locktype = 'advisory'")
+	other.RunEach("select count(pg_advisory_lock(0, n)) from generate_series(1, 32) n", "insert into work values (1)")
+	other.Fails("53200", "select pg_advisory_lock(0, 33)")
+	other.Want("t|f", "select pg_advisory_unlock(0, 32), pg_try_advisory_lock(1, 1)")
+	holders[0].Run("select pg_advisory_unlock_all()")
+	other.Run("select pg_advisory_lock(0, 32), pg_advisory_lock(0, 33)")
+}
+
+// The shard has answered a moment earlier, and hangs in the very call.
+func TestACallForALockThatHangsObeysACancel(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	holder, other, shard := c.Session(t, 0), c.Session(t, 0), testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0)))
+	shard.Run(`create table sluice.obstacle (); grant select on sluice.obstacle to public;
+		do $$ declare f regproc; begin foreach f in array '{sluice.tell_lock, sluice.tell_unlock}'::regproc[] loop
+			execute replace(pg_get_functiondef(f), 'BEGIN', 'BEGIN BEGIN PERFORM FROM sluice.obstacle; RAISE no_data_found; EXCEPTION WHEN no_data_found THEN END;');
+		end loop; end $$`)
+	const held = "select coalesce(string_agg(objid::text, ',' order by objid), 'none') from pg_locks where locktype = 'advisory'"
+	holder.RunEach("select pg_advisory_lock(1)", "select pg_advisory_lock(2)")
+	for _, step := range [][2]string{{"pg_advisory_lock(3)", "1,2"}, {"pg_advisory_unlock(2)", "1"}, {"pg_advisory_unlock(1)", "none"}} {
+		shard.Run("begin; lock sluice.obstacle")
+		call := holder.Start("select " + step[0])
+		shard.Await("1", "select count(*) from pg_lock_status() where relation = 'sluice.obstacle'::regclass and not granted")
+		testcluster.Check(t, holder.PgConn().CancelRequest(t.Context()))
+		if _, err := call(); testcluster.SQLState(err) != "57014" {
+			t.Errorf("%s gave %v", step[0], err)
+		}
+		shard.Run("rollback")
+		holder.Run("select 1")
+		other.Await(step[1], held)
+	}
+	holder.Want("t", "select pg_try_advisory_lock(1)")
+}
+
+func TestAnErrorThatIsLargerThanTheSpill(t *testing.T) {
+	const size = 20 << 20
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1, GatewayFlags: []string{"--buffer-size=1MiB", "--spill-size=16MiB"}})
+	s := c.Session(t, 0)
+	for _, sql := range []string{"select repeat('x', %d)::int", "select 1; select (repeat('x', %d) || n)::int from generate_series(1, 2) n"} {
+		if _, err := s.Try(sql, size); testcluster.SQLState(err) != "22P02" || len(err.Error()) < size {
+			t.Fatalf("got %.200v", err)
+		}
+		s.Want("1", "select 1")
+	}
+}

@@ -30,6 +30,10 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Session-level locks are never taken away, so a gateway asks this before its session takes more.
+CREATE FUNCTION sluice.has_room_for_locks() RETURNS boolean LANGUAGE sql
+  RETURN (SELECT count(*) FROM pg_lock_status() WHERE locktype = 'advisory') < sluice.lock_table_size() / 2;
+
 -- It gives true. No setting keeps INFO from the node, which passes this one on to nobody. Counting is slow, so only one key in 1,024 does.
 CREATE FUNCTION sluice.tell_lock(key bigint[], shared boolean, for_session boolean) RETURNS boolean LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
 BEGIN
@@ -80,10 +84,10 @@ CREATE FUNCTION sluice.backend_unlock_shared(integer, integer) RETURNS boolean L
 CREATE FUNCTION sluice.backend_unlock_all() RETURNS void LANGUAGE internal PARALLEL RESTRICTED AS 'pg_advisory_unlock_all';
 
 -- A lock that the backend lacks may be the session's, which code cannot reach.
-CREATE FUNCTION sluice.tell_unlock(done boolean) RETURNS boolean LANGUAGE plpgsql STRICT PARALLEL RESTRICTED AS $$
+CREATE FUNCTION sluice.tell_unlock(done boolean, key bigint[], shared boolean) RETURNS boolean LANGUAGE plpgsql STRICT PARALLEL RESTRICTED AS $$
 BEGIN
   IF done THEN
-    RAISE INFO 'unlocked' USING ERRCODE = 'SL0CK';
+    RAISE INFO 'unlocked % % t', key, shared USING ERRCODE = 'SL0CK';
   ELSIF sluice.session_value('lock keeper') IS NOT NULL THEN
     PERFORM sluice.refuse('stored code cannot release the advisory locks of its session', 'Release them from the client.');
   END IF;
@@ -92,13 +96,16 @@ END $$;
 
 CREATE FUNCTION sluice.unlock_backend() RETURNS void LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
 BEGIN
-  PERFORM sluice.backend_unlock_all(), sluice.tell_unlock(false);
+  PERFORM sluice.backend_unlock_all(), sluice.tell_unlock(false, '{}', false);
   RAISE INFO 'unlocked all' USING ERRCODE = 'SL0CK';
 END $$;
 
-CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock($1));
-CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock($1, $2));
-CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_shared(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1));
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED
+  RETURN sluice.tell_unlock(sluice.backend_unlock($1), ARRAY[$1], false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED
+  RETURN sluice.tell_unlock(sluice.backend_unlock($1, $2), ARRAY[$1, $2], false);
+CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_shared(bigint) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED
+  RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1), ARRAY[$1], true);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_shared(integer, integer) RETURNS boolean LANGUAGE sql PARALLEL RESTRICTED
-  RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1, $2));
+  RETURN sluice.tell_unlock(sluice.backend_unlock_shared($1, $2), ARRAY[$1, $2], true);
 CREATE OR REPLACE FUNCTION pg_catalog.pg_advisory_unlock_all() RETURNS void LANGUAGE sql PARALLEL RESTRICTED RETURN sluice.unlock_backend();

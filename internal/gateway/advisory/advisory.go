@@ -11,7 +11,6 @@
 package advisory
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -38,6 +37,8 @@ const (
 	maxParked = 32
 	// maxLocks is how many different locks a session may hold. PostgreSQL's lock table is shared by all.
 	maxLocks = 1024
+	// lockStep is how many it may take without asking whether that table has room. That many for each holder take under a third of it.
+	lockStep = 32
 
 	firstPause, maxPause = time.Millisecond, 50 * time.Millisecond
 )
@@ -45,6 +46,12 @@ const (
 var errLost = func() error {
 	e := sqlerr.New("55000", "this session's advisory locks were lost with shard 0's primary, and others may hold them now")
 	e.Hint = "Release them, or call pg_advisory_unlock_all(). Until then the session runs no statement."
+	return e
+}()
+
+var errNoRoom = func() error {
+	e := sqlerr.New("53200", "out of shared memory")
+	e.Detail, e.Hint = "Advisory locks take half of shard 0's lock table.", "You might need to increase max_locks_per_transaction."
 	return e
 }()
 
@@ -119,6 +126,11 @@ type Locks struct {
 	// txn is open while locks are held. It is nil if there are none, or they were lost.
 	txn  *txn.Txn
 	held Held
+	// key is txn's, and pending the last of its questions, until that has been answered.
+	key     txid.Key
+	pending *question
+	// allowed is for how many locks shard 0 has had room.
+	allowed int
 	// backend is the process id of txn's backend, once it has been granted a lock or is pinned.
 	backend string
 	// counted says that the session is among the Keeper's holders, and pinned that txn stays open even without locks.
@@ -194,13 +206,13 @@ func (l *Locks) LastHolder() timestamp.Timestamp {
 }
 
 // ReturnTo undoes the calls since Held gave earlier, once Keep has vouched for those locks.
-func (l *Locks) ReturnTo(earlier Held) {
+func (l *Locks) ReturnTo(ctx context.Context, earlier Held) {
 	l.mu.Lock()
 	defer l.unlock()
 	for lock := range l.held {
 		l.held[lock] = earlier[lock]
 	}
-	l.letGo()
+	l.letGo(ctx)
 }
 
 // NewLocks returns a session's Locks, which it must end with UnlockAll.
@@ -218,7 +230,7 @@ func (l *Locks) unlock() {
 		l.session.Unguard(l.lost)
 		l.lost = false
 	case l.txn != nil:
-		l.session.Guard(l.txn.Attempt().Key)
+		l.session.Guard(l.key)
 	}
 }
 
@@ -247,7 +259,7 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 		l.linger()
 		return true, nil
 	}
-	l.letGo() // the holder of this one may be waiting for them
+	l.letGo(ctx) // the holder of this one may be waiting for them
 	if len(l.held) == maxLocks {
 		return false, sqlerr.New(sqlerr.CodeLimit, "a session may hold at most %d advisory locks", maxLocks)
 	}
@@ -280,7 +292,7 @@ func (l *Locks) await(ctx context.Context, o txn.Options, lock Lock) error {
 		got, err := l.try(ctx, o, lock)
 		if !got && err == nil {
 			l.awaited.Store(&awaited{lock, search.began})
-			err = l.search(search, lock)
+			err = l.search(ctx, search, lock)
 		}
 		if l.closeIfIdle(); got || err != nil {
 			return err
@@ -292,7 +304,16 @@ func (l *Locks) await(ctx context.Context, o txn.Options, lock Lock) error {
 }
 
 func (l *Locks) try(ctx context.Context, o txn.Options, lock Lock) (got bool, err error) {
+	if _, err := l.answer(ctx); err != nil { // so that one which is pending afterwards is this try
+		return false, err
+	}
+	if err := l.checkRoom(ctx); err != nil {
+		return false, err
+	}
 	row, err := l.askFor(ctx, o, lock.call("pg_try_advisory_lock"))
+	if l.pending != nil { // it may be granted yet
+		l.queue(lock.call("pg_advisory_unlock"))
+	}
 	if err != nil || row[0] != "t" {
 		return false, err
 	}
@@ -307,24 +328,22 @@ func (l *Locks) try(ctx context.Context, o txn.Options, lock Lock) (got bool, er
 	return true, nil
 }
 
-// askFor is ask for a session's statement. While there are no locks to lose, it ends with ctx.
-func (l *Locks) askFor(ctx context.Context, o txn.Options, s shardwire.Statement) ([]string, error) {
-	if l.txn == nil {
-		l.open(o)
+const roomSQL = "SELECT sluice.has_room_for_locks()"
+
+// checkRoom lets a session take a few locks at a time, for as long as half of shard 0's lock table is left to others.
+func (l *Locks) checkRoom(ctx context.Context) error {
+	if l.allowed = min(l.allowed, len(l.held)+lockStep); len(l.held) < max(l.allowed, lockStep) {
+		return nil
 	}
-	t := l.txn
-	if len(l.held) > 0 {
-		return l.ask(s)
-	}
-	stop := context.AfterFunc(ctx, func() { t.Interrupt(context.Cause(ctx)) })
-	row, err := l.ask(s)
-	if !stop() {
-		err = context.Cause(ctx)
-	}
+	row, err := l.ask(ctx, shardwire.Statement{SQL: roomSQL, Access: shardwire.Access{Proof: shardwire.Lockless}})
 	if err != nil {
-		l.close()
+		return err
 	}
-	return row, err
+	if row[0] != "t" {
+		return errNoRoom
+	}
+	l.allowed = len(l.held) + lockStep
+	return nil
 }
 
 // Pin makes Backend known, and keeps it the same until Unpin, whichever locks come and go.
@@ -350,24 +369,26 @@ func (l *Locks) Unpin() {
 }
 
 // Unlock undoes one Lock, and reports whether the session still had the lock. With linger, others get it only at LetGo.
-func (l *Locks) Unlock(lock Lock, linger bool) bool {
+func (l *Locks) Unlock(ctx context.Context, lock Lock, linger bool) bool {
 	l.mu.Lock()
 	defer l.unlock()
 	if l.held[lock] == 0 {
 		return false
 	}
 	if l.held[lock] == 1 && !linger {
-		return l.release(lock)
+		return l.release(ctx, lock)
 	}
-	had := l.confirm() == nil
+	had := l.confirm(ctx) == nil
 	l.held[lock]--
 	l.linger()
 	return had
 }
 
-func (l *Locks) release(lock Lock) (had bool) {
+// release goes on by itself if ctx ends first.
+func (l *Locks) release(ctx context.Context, lock Lock) (had bool) {
 	if l.txn != nil {
-		_, err := l.ask(lock.call("pg_advisory_unlock"))
+		l.queue(lock.call("pg_advisory_unlock"))
+		_, err := l.answer(ctx)
 		had = err == nil
 	}
 	delete(l.held, lock)
@@ -376,14 +397,14 @@ func (l *Locks) release(lock Lock) (had bool) {
 }
 
 // UnlockAll releases every lock that is not lent and, without linger, returns once others can take them. l may be nil, here and in Confirm.
-func (l *Locks) UnlockAll(linger bool) {
+func (l *Locks) UnlockAll(ctx context.Context, linger bool) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.unlock()
 	if linger || slices.ContainsFunc(slices.Collect(maps.Keys(l.held)), func(lock Lock) bool { return lock.Lent }) {
-		_ = l.confirm() // it notes a loss
+		_ = l.confirm(ctx) // it notes a loss
 		for lock := range l.held {
 			if !lock.Lent {
 				l.held[lock] = 0
@@ -392,62 +413,56 @@ func (l *Locks) UnlockAll(linger bool) {
 		if linger {
 			l.linger()
 		} else {
-			l.letGo()
+			l.letGo(ctx)
 		}
 		return
 	}
 	if l.txn != nil {
-		_, _ = l.ask(shardwire.Statement{SQL: "SELECT pg_catalog.pg_advisory_unlock_all()"}) // a failure releases them too
+		_, _ = l.ask(ctx, shardwire.Statement{SQL: "SELECT pg_catalog.pg_advisory_unlock_all()"}) // a failure releases them too
 	}
 	clear(l.held)
 	l.close()
 }
 
-// Confirm asks shard 0 whether the session's locks, if it has any, still stand. If ctx ends
-// first the question goes on by itself, since stopping it would release them.
+// Confirm asks shard 0 whether the session's locks, if it has any, still stand.
 func (l *Locks) Confirm(ctx context.Context) error {
 	if l == nil || !l.holds.Load() {
 		return nil
 	}
-	answer := make(chan error, 1)
-	go func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if ctx.Err() == nil {
-			answer <- l.confirm()
-		}
-	}()
-	select {
-	case err := <-answer:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.confirm(ctx)
 }
 
-func (l *Locks) confirm() error {
+func (l *Locks) confirm(ctx context.Context) error {
 	switch {
 	case !l.holdsAny():
 		return nil
 	case l.txn == nil:
 		return errLost
 	}
-	_, err := l.ask(shardwire.Statement{SQL: "SELECT", Access: shardwire.Access{Proof: shardwire.Lockless}})
+	_, err := l.ask(ctx, shardwire.Statement{SQL: "SELECT", Access: shardwire.Access{Proof: shardwire.Lockless}})
 	return err
 }
 
 func (l *Locks) open(o txn.Options) {
 	o.ID.Key, o.Level = txid.NewSeries().WithPID(o.ID.PID()), txn.ReadCommitted
-	l.txn = l.keeper.txns.NewTxn(nil, nil)
+	l.txn, l.key = l.keeper.txns.NewTxn(nil, nil), o.ID.Key
 	l.txn.OnProbe(l.probedThroughLocks)
 	l.txn.Begin(o)
 }
 
 func (l *Locks) close() {
-	if l.txn != nil {
-		l.txn.Close()
-		l.txn, l.backend = nil, ""
+	if t, q := l.txn, l.pending; q != nil {
+		t.Interrupt(errLost)
+		go func() {
+			<-q.done
+			t.Close()
+		}()
+	} else if t != nil {
+		t.Close()
 	}
+	l.txn, l.pending, l.backend = nil, nil, ""
 	l.uncount()
 }
 
@@ -466,53 +481,4 @@ func (l *Locks) uncount() {
 		l.counted = false
 		l.keeper.holders.Add(-1)
 	}
-}
-
-// ask returns a query's one row. Any failure ends the transaction, and with it the locks.
-func (l *Locks) ask(s shardwire.Statement) ([]string, error) {
-	for {
-		row, err := l.send(s)
-		switch {
-		case err == nil:
-			return row, nil
-		case len(l.held) > 0:
-			l.lost = l.lost || l.holdsAny()
-			l.close()
-			return nil, errLost
-		}
-		l.backend = ""
-		if err = l.txn.Retry(err); err != nil {
-			return nil, sqlerr.From(err)
-		}
-	}
-}
-
-func (l *Locks) send(s shardwire.Statement) (row []string, err error) {
-	s.Effect, s.Options = shardwire.Writes, shardwire.Own
-	s.Access.Sight, s.Access.Code, s.Access.Care = shardwire.Blind, shardwire.NoCode, shardwire.Traceless
-	run, err := l.txn.Send(txn.Batch{Flags: shardwire.SessionLocks, Statements: []txn.Statement{{Statement: s}}})
-	if err != nil {
-		return nil, err
-	}
-	defer run.Close()
-	if err := run.Buffer(); err != nil {
-		return nil, err
-	}
-	for row == nil {
-		messages, err := run.Next(0)
-		if err != nil || messages == nil {
-			return nil, cmp.Or(err, error(sqlerr.New(sqlerr.CodeInternal, "shard 0 gave no row for an advisory lock")))
-		}
-		rows, err := pgwire.Rows(messages)
-		if err != nil {
-			return nil, err
-		}
-		for _, values := range rows {
-			row = make([]string, len(values))
-			for i, v := range values {
-				row[i] = string(v)
-			}
-		}
-	}
-	return row, run.Close()
 }

@@ -1,6 +1,7 @@
 package advisory
 
 import (
+	"context"
 	"strconv"
 	"strings"
 	"time"
@@ -54,7 +55,7 @@ func (l *Locks) newSearch() *search {
 }
 
 // search follows a try that has failed. Its error ends the wait.
-func (l *Locks) search(s *search, lock Lock) error {
+func (l *Locks) search(ctx context.Context, s *search, lock Lock) error {
 	holds, age := l.session.Holding()
 	if !holds && len(l.held) == 0 {
 		return nil // it closes no cycle
@@ -88,7 +89,7 @@ func (l *Locks) search(s *search, lock Lock) error {
 	if probes == nil {
 		return nil
 	}
-	row, err := l.ask(shardwire.Statement{
+	row, err := l.ask(ctx, shardwire.Statement{
 		SQL:  "SELECT sluice.advisory_holders($1::pg_catalog.int8[], $2::pg_catalog.bool)",
 		Bind: pgwire.TextBind("{"+strings.Join(lock.keys(), ",")+"}", strconv.FormatBool(lock.Shared)),
 	})

@@ -1,6 +1,7 @@
 package advisory
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -22,7 +23,9 @@ func (l *Locks) linger() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.timer == timer {
-			l.letGo()
+			atOnce, cancel := context.WithCancel(context.Background())
+			cancel()
+			l.letGo(atOnce)
 		}
 	})
 	l.timer = timer
@@ -43,17 +46,17 @@ func (l *Locks) Keep(all Held) bool {
 }
 
 // LetGo lets others have the locks that linger.
-func (l *Locks) LetGo() {
+func (l *Locks) LetGo(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.letGo()
+	l.letGo(ctx)
 }
 
-func (l *Locks) letGo() {
+func (l *Locks) letGo(ctx context.Context) {
 	l.stopTimer()
 	for lock, count := range l.held {
 		if count == 0 {
-			l.release(lock)
+			l.release(ctx, lock)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (r *Runner) newOwner() (owner *advisory.Locks, release func()) {
 	unused := r.txns.NewTxn(nil, nil)
 	owner = r.locks.NewLocks(unused)
 	return owner, func() {
-		owner.UnlockAll(false)
+		owner.UnlockAll(context.Background(), false)
 		unused.Close()
 	}
 }
@@ -114,7 +114,7 @@ func (c *change) keepScaffolds(owner *advisory.Locks, tables []uint32) (stop fun
 			if whole && owner.Confirm(context.WithoutCancel(ctx)) == nil {
 				continue
 			}
-			owner.UnlockAll(false)
+			owner.UnlockAll(context.Background(), false)
 			whole = !slices.ContainsFunc(tables, func(table uint32) bool {
 				got, _ := keeper.ownScaffolds(owner, table) // the next round tries again
 				return !got
@@ -291,7 +291,7 @@ func (r *Runner) reap(ctx context.Context, cluster *shards.Cluster, clock *oracl
 		}
 		got, err := c.ownScaffolds(owner, uint32(table))
 		if hasTwins := string(row[1]) == "t"; got && hasTwins && !graced {
-			owner.Unlock(scaffoldLock(uint32(table)), false)
+			owner.Unlock(ctx, scaffoldLock(uint32(table)), false)
 			if graced = true; !alarm.Sleep(ctx, ownerGrace) {
 				return nil
 			}

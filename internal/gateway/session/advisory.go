@@ -85,7 +85,7 @@ func (s *session) keepLocks() {
 // letLocksGo comes when the locks that the session has released can be of no use to a replay.
 func (s *session) letLocksGo() {
 	if h := &s.replay.locks; h.before != nil || h.awaited {
-		s.locks.LetGo()
+		s.locks.LetGo(s.env.Context)
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *session) noteLocks() {
 func (s *session) rewindLocks() {
 	h := &s.replay.locks
 	if h.before != nil {
-		s.locks.ReturnTo(h.before)
+		s.locks.ReturnTo(s.env.Context, h.before)
 	}
 	h.before, h.repeated = nil, 0
 }
@@ -108,12 +108,12 @@ func (s *session) rewindLocks() {
 func (s *session) unlockAll() {
 	s.needLocks()
 	s.unlock(func(linger bool) bool {
-		s.locks.UnlockAll(linger)
+		s.locks.UnlockAll(s.env.Context, linger)
 		return true
 	})
 }
 
-// reachLocks precedes a release, which cannot be interrupted. It waits, as long as the statement may, until shard 0 answers.
+// reachLocks precedes a release, which cannot be taken back. It waits, as long as the statement may, until shard 0 answers.
 func (s *session) reachLocks() error {
 	if s.locks.Confirm(s.env.Context) != nil { // that they are lost is for the release to report
 		return context.Cause(s.env.Context)
@@ -251,7 +251,7 @@ func (s *session) awaitAside(lock advisory.Lock) error {
 	} else if err != nil {
 		return err
 	}
-	s.locks.Unlock(lock, true)
+	s.locks.Unlock(s.env.Context, lock, true)
 	s.replay.locks.before, s.replay.locks.awaited = nil, true
 	return nil
 }
@@ -267,8 +267,10 @@ func (s *session) callLock(env *execute.Env, a *plan.AdvisoryLock, lock advisory
 	if err := s.reachLocks(); err != nil {
 		return false, nil, err
 	}
-	if s.unlock(func(linger bool) bool { return s.locks.Unlock(lock, linger) }) {
+	if s.unlock(func(linger bool) bool { return s.locks.Unlock(s.env.Context, lock, linger) }) {
 		return true, nil, nil
+	} else if s.env.Context.Err() != nil {
+		return false, nil, context.Cause(s.env.Context)
 	}
 	mode := "ExclusiveLock"
 	if a.Shared {

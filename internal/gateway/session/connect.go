@@ -229,7 +229,7 @@ func (s *session) shutDown(cause error) {
 	}
 	s.txn.Close()
 	s.returnLocks(0)
-	s.locks.UnlockAll(false)
+	s.locks.UnlockAll(s.env.Context, false)
 	s.portals = nil
 	s.freeStores()
 	s.replay.input.Reset()

@@ -58,7 +58,7 @@ func (s *session) lendLock(p *portal, a *plan.AdvisoryLock, limit int, simple bo
 func (s *session) returnLocks(n int) {
 	for len(s.tx.lent) > n {
 		last := len(s.tx.lent) - 1
-		s.locks.Unlock(s.tx.lent[last], false)
+		s.locks.Unlock(s.env.Context, s.tx.lent[last], false)
 		s.tx.lent = s.tx.lent[:last]
 	}
 }

@@ -62,6 +62,11 @@ func (f *Footprint) AddLocks(l *Locks) {
 	f.emptied.Add(l.Emptied)
 }
 
+// Kept returns the locks of a branch that only keeps a session's, after it has got and given up some. A list of PostgreSQL's would take as long as the shard has locks.
+func (f *Footprint) Kept(granted, released Grants) *Locks {
+	return &Locks{Advisory: slices.DeleteFunc(slices.Concat(f.advisory, granted), func(lock Advisory) bool { return slices.Contains(released, lock) })}
+}
+
 // AddUnlocked widens f by session-level locks of its code.
 func (f *Footprint) AddUnlocked(locks Grants) {
 	held := f.advisory[:len(f.advisory)-len(f.unlocked)]

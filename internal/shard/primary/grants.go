@@ -37,15 +37,17 @@ func (x *relay) noteGrant(notice pgwire.Message) bool {
 	if noteStrongLocks(&x.Result.Findings, decoded) || noteTableGrants(&x.Result.Findings, message) {
 		return true
 	}
-	switch message {
-	case "unlocked":
-		x.sessionLocks--
-		return true
-	case "unlocked all":
+	if message == "unlocked all" {
 		x.sessionLocks = 0
 		return true
 	}
+	message, unlocked := strings.CutPrefix(message, "unlocked ")
 	lock, forSession, ok := parseGrant(message)
+	if ok && unlocked {
+		x.Result.Released.Add(lock)
+		x.sessionLocks--
+		return true
+	}
 	if ok {
 		x.Result.Granted.Add(lock)
 	}
