@@ -145,7 +145,7 @@ type Done struct {
 	Skimmed bool
 	// Swept says that a split's deletion has ended, which the Request has waited for or which its snapshot is older than.
 	Swept bool
-	// Short says that the branch keeps a backend, and that the shard has few left.
+	// Short says that the branch keeps a backend or a session's locks, and that the shard has few left.
 	Short bool
 	// Queued is how long the oldest demand for a backend has been waiting, among those like this one.
 	// Waits for turns and locks do not count: they are no sign of overload.

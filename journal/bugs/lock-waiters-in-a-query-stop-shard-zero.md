@@ -18,8 +18,8 @@ The second was not built.
 
 A failed try first asks whether the transaction holds the lock itself. Otherwise each replay would block itself and step aside again.
 
-**Left open** (late-lock-waiters-keep-backends). A transaction that has returned a result cannot be replayed. One with a savepoint could not roll back to it after a timeout. And two that gave up other locks could undo each other for ever. Those wait in place, at most 32 to a gateway.
+**Left open** (late-lock-waiters-keep-backends). A transaction that has returned a result cannot be replayed. One with a savepoint could not roll back to it after a timeout. And two that gave up other locks could undo each other for ever. Those wait in place, at most 32 to a gateway. Three gateways' waiters could so still crowd out the shard's writers, so a gateway now keeps only two once the shard answers a try with the news that half of its backends are in use. An even share for each gateway would have refused waiters on an idle shard.
 
 **Cost.** A statement that must wait runs twice up to its call, asks shard 0 one more question, and counts as a silent retry. One that finds the lock free sends what it did before. Neither was timed.
 
-**Tests.** `TestWaitersWithinAQueryKeepNoBackend` and `TestWaitersWithinAQueryAfterAResult` in `test/session`.
+**Tests.** `TestWaitersWithinAQueryKeepNoBackend`, `TestWaitersOfManyGatewaysLeaveBackendsToWriters` and `TestWaitersWithinAQueryAfterAResult` in `test/session`.

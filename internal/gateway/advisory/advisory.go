@@ -34,7 +34,8 @@ const (
 	// maxHolders is how many of a gateway's sessions may hold locks at once. Each takes one of the backends that shard 0 has for that.
 	maxHolders = 32
 	// maxParked is how many of them may wait within a statement, which keeps one of shard 0's backends for clients.
-	maxParked = 32
+	// Only fewParked may once half of those are in use, whichever gateways' sessions have them.
+	maxParked, fewParked = 32, 2
 	// maxLocks is how many different locks a session may hold. PostgreSQL's lock table is shared by all.
 	maxLocks = 1024
 	// lockStep is how many it may take without asking whether that table has room. That many for each holder take under a third of it.
@@ -102,15 +103,6 @@ func NewKeeper(txns *txn.Manager) *Keeper {
 	return &Keeper{txns: txns, queues: queues{byLock: map[Lock]*queue{}}}
 }
 
-// Park runs a wait for which a statement keeps its backend, unless too many do so.
-func (k *Keeper) Park(wait func() (bool, error)) (bool, error) {
-	defer k.parked.Add(-1)
-	if k.parked.Add(1) > maxParked {
-		return false, sqlerr.New(sqlerr.CodeOverloaded, "at most %d sessions of a gateway may wait for advisory locks in the middle of their work", maxParked)
-	}
-	return wait()
-}
-
 // Locks are one session's.
 type Locks struct {
 	keeper *Keeper
@@ -129,6 +121,8 @@ type Locks struct {
 	// key is txn's, and pending the last of its questions, until that has been answered.
 	key     txid.Key
 	pending *question
+	// crowded says that shard 0 was short of backends at the last try that failed.
+	crowded bool
 	// allowed is for how many locks shard 0 has had room.
 	allowed int
 	// backend is the process id of txn's backend, once it has been granted a lock or is pinned.
@@ -271,6 +265,15 @@ func (l *Locks) Lock(ctx context.Context, o txn.Options, lock Lock, wait bool) (
 	return l.try(ctx, o, lock)
 }
 
+// Park follows a try that has failed. It runs a wait for which a statement keeps its backend, unless too many do so.
+func (l *Locks) Park(wait func() (bool, error)) (bool, error) {
+	defer l.keeper.parked.Add(-1)
+	if parked := l.keeper.parked.Add(1); parked > maxParked || parked > fewParked && l.crowded {
+		return false, sqlerr.New(sqlerr.CodeOverloaded, "too many sessions wait for advisory locks in the middle of their work")
+	}
+	return wait()
+}
+
 // await tries until it has the lock.
 func (l *Locks) await(ctx context.Context, o txn.Options, lock Lock) error {
 	waiting := ctx
@@ -314,8 +317,12 @@ func (l *Locks) try(ctx context.Context, o txn.Options, lock Lock) (got bool, er
 	if l.pending != nil { // it may be granted yet
 		l.queue(lock.call("pg_advisory_unlock"))
 	}
-	if err != nil || row[0] != "t" {
+	if err != nil {
 		return false, err
+	}
+	if row[0] != "t" {
+		l.crowded = l.txn.Crowded()
+		return false, nil
 	}
 	if !l.counted {
 		if l.counted = true; l.keeper.holders.Add(1) > maxHolders {

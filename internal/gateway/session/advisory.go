@@ -231,7 +231,7 @@ func (h host) AdvisoryLock(env *execute.Env, a *plan.AdvisoryLock, key []int64) 
 	if h.mayStepAside() {
 		return false, nil, txn.StepAside(func() error { return h.awaitAside(lock) })
 	}
-	done, err = h.server.locks.Park(func() (bool, error) { return h.lock(lock, true) })
+	done, err = h.locks.Park(func() (bool, error) { return h.lock(lock, true) })
 	return done, nil, err
 }
 

@@ -249,6 +249,13 @@ func (t *Txn) LastHolder() timestamp.Timestamp {
 	return t.core.LastHolder()
 }
 
+// Crowded reports whether a shard's last answer said that it has few backends left.
+func (t *Txn) Crowded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.core.Crowded()
+}
+
 // Savepoint sets a savepoint, with no I/O.
 func (t *Txn) Savepoint(name string) error {
 	return t.do(func() error { return t.core.Savepoint(name) })
