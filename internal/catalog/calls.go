@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -202,11 +203,12 @@ func (c *Catalog) readsOwnCopy(f *Function, site Footprint) bool {
 
 // useCalls adds what f's calls may do. Each tells its own shards of that, so it counts here only where the whole statement is concerned.
 func (c *Catalog) useCalls(u *Usage, f *Function) {
+	spell := sync.OnceValue(func() func(string) string { return c.speller(f) })
 	for _, i := range f.callSites() {
 		site := f.layout().Sites[i].Code
 		far := c.usage(site, f, nil)
 		effects := callingEffects(f, far)
-		effects.NeedsAnswers = !c.mayPost(f, i)
+		effects.NeedsAnswers = !c.mayPost(f, i, spell())
 		u.Add(effects)
 		u.Rows = true
 		u.Footprint.Add(c.calledFootprint(far))
@@ -293,11 +295,12 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 		common := c.CarriedSettings()
 		announced = slices.DeleteFunc(slices.Clone(settings), func(name string) bool { return slices.Contains(common, name) })
 	}
-	posted := slices.DeleteFunc(f.callSites(), func(site int) bool { return !c.mayPost(f, site) })
+	spell := c.speller(f)
+	posted := slices.DeleteFunc(f.callSites(), func(site int) bool { return !c.mayPost(f, site, spell) })
 	code := f.layout().With(routine.Calling{
 		Posted: posted, AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
-		Spell: c.speller(f), Spellings: c.transitionSpellings(f),
+		Spell: spell, Spellings: c.transitionSpellings(f),
 		PerStatement: c.hasTrigger(f, (*Relation).asksToAct),
 		OnCopies:     slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
 	})

@@ -28,7 +28,7 @@ func (c *Catalog) meetsInexact(f *Function) bool {
 	for _, name := range f.whole.Types {
 		types = append(types, c.typesNamed(routine.TypeRef{Name: name.Name})...)
 	}
-	return namesInexact.MatchString(f.whole.Text()) || slices.ContainsFunc(types, c.PrintsInexactly)
+	return f.namesInexact || slices.ContainsFunc(types, c.PrintsInexactly)
 }
 
 // findInexact reports whether any relation or function has such a type.

@@ -120,7 +120,7 @@ type Function struct {
 	// wanted is the body that shards should have, and guarded says that it checks some text for 'now'.
 	wanted                              string
 	guarded, numbersObjects, looksUpIDs bool
-	mentionsDepth                       bool
+	mentionsDepth, namesInexact         bool
 	// blind says where it cannot check that.
 	blind string
 	// arity is the number of a built-in's arguments, or -1 for any.
@@ -171,6 +171,7 @@ func (f *Function) read() {
 	if f.whole == nil && f.Source != "" {
 		f.parse()
 		f.mentionsDepth = mentionsDepth(f.Source)
+		f.namesInexact = namesInexact.MatchString(f.code.Text())
 		whole, trigger := f.code, f.Trigger
 		if f.whole = whole; f.BodyLength > 0 && !f.Aggregate {
 			f.layout = sync.OnceValue(func() *routine.Layout { return whole.Layout(trigger) })

@@ -9,12 +9,13 @@ import (
 // not wait for its call: it posts it. The shards then run side by side, and the gateway stores all those rows together when they have ended.
 
 // mayPost reports whether a site that calls would do the same later and together with its other runs.
-func (c *Catalog) mayPost(f *Function, site int) bool {
+// Spell is the function's speller.
+func (c *Catalog) mayPost(f *Function, site int, spell func(string) string) bool {
 	s := &f.layout().Sites[site]
 	if !s.InsertsOneRow() || f.Volatility != Volatile {
 		return false
 	}
-	if _, known := f.calls[site].Spelled(c.speller(f)); !known {
+	if _, known := f.calls[site].Spelled(spell); !known {
 		return false
 	}
 	far := c.usage(s.Code, f, nil)

@@ -16,7 +16,7 @@ When the description of a row type changes, shard 0 follows `pg_depend` from it 
 
 ## Cost
 
-About 2 ms for each such object. `ADD COLUMN` on a table with 50 views took 157 ms, where it had taken 24. With none it took 44 and 39 ms. Those are medians of eleven, on two shards and a crowded machine.
+About 2 ms for each such object. `ADD COLUMN` on a table with 50 views took 157 ms, where it had taken 24. With none it took 44 and 39 ms. Those are medians of eleven, on two shards and a crowded machine. A view with a join took 25 ms on an overloaded one, which is listed as `views-slow-column-changes`.
 
 ## Test
 

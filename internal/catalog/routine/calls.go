@@ -199,7 +199,11 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 
 // unusedName returns a name for a variable that hides none of the code's own.
 func (c *Code) unusedName(purpose string) string {
-	name, body := "sluice_"+purpose, strings.ToLower(c.body)
+	name := "sluice_" + purpose
+	if c.lacksOurNames {
+		return name
+	}
+	body := strings.ToLower(c.body)
 	for n := 0; strings.Contains(body, name); n++ {
 		name = fmt.Sprintf("sluice_%d_%s", n, purpose)
 	}

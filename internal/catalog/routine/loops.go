@@ -39,7 +39,7 @@ func (c *Code) Fetches() bool {
 }
 
 // MayBeQuery is false for a write, which runs to its end however its rows are fetched.
-func (s *Site) MayBeQuery() bool { return s.dynamic || Statement(s.sql).GetSelectStmt() != nil }
+func (s *Site) MayBeQuery() bool { return s.dynamic || s.statement().GetSelectStmt() != nil }
 
 // PaceLoops takes a body with all its calls and guards, and the Pace of each site that Loops. Each line keeps its number.
 func PaceLoops(body string, paces []Pace) string {

@@ -31,7 +31,7 @@ func (s *Site) Assigning(b Bound, outputsOf func(Call) []Output) Bound {
 		return b
 	}
 	call, _ := Procedure(s.sql)
-	arguments := Statement(s.sql).GetCallStmt().Funccall.Args
+	arguments := s.statement().GetCallStmt().Funccall.Args
 	var targets []string
 	for _, output := range outputsOf(call) {
 		targets = append(targets, asTarget(output.among(arguments)))

@@ -12,11 +12,13 @@ import (
 )
 
 // InsertsOneRow reports whether a site is a statement that does only that, from nothing but expressions.
-func (s *Site) InsertsOneRow() bool {
+func (s *Site) InsertsOneRow() bool { return s.insertsOneRow() }
+
+func (s *Site) findOneRowInsert() bool {
 	if s.kind != statementSite || s.dynamic || s.into != "" {
 		return false
 	}
-	insert := Statement(s.sql).GetInsertStmt()
+	insert := s.statement().GetInsertStmt()
 	source := insert.GetSelectStmt().GetSelectStmt()
 	if source == nil || insert.WithClause != nil || insert.OnConflictClause != nil || insert.ReturningList != nil || len(source.ValuesLists) > 1 {
 		return false
@@ -36,7 +38,7 @@ func (l *Layout) posting(bound Bound, how *Calling, call string) string {
 	}
 	spelled, _ := bound.Spelled(how.Spell)
 	counted := "NULL"
-	if body := strings.ToLower(l.code.body); strings.Contains(body, "found") || strings.Contains(body, "row_count") {
+	if l.counts {
 		counted = "PERFORM"
 	}
 	return fmt.Sprintf("IF sluice.post(%s, sluice.spell_row(ROW(%s)), ARRAY[%s]::pg_catalog.regtype[], ARRAY[%s]::pg_catalog.text[], %s) THEN %s; ELSE %s; END IF",

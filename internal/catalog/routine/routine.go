@@ -78,6 +78,8 @@ type Code struct {
 	Values
 
 	header Header
+	// lacksOurNames says that the body surely has no name like those of unusedName.
+	lacksOurNames bool
 	// body is the text that was read.
 	body, language string
 	// garbled says that the parsers did not take all of it.
@@ -167,7 +169,7 @@ type Header struct {
 // Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
 func Function(h Header, language, body, further string) *Code {
 	c := &Code{Variables: map[string][]string{}, Labels: []string{h.Name}, ColumnsWin: language != "plpgsql", header: h, body: body, language: language}
-	c.Declared = map[string][]TypeRef{}
+	c.Declared, c.lacksOurNames = map[string][]TypeRef{}, !strings.Contains(strings.ToLower(body), "sluice_")
 	switch language {
 	case "plpgsql":
 		if c.readBlock(h, body) {

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"sync"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/sluicedb/sluice/internal/sqltext"
 )
 
@@ -34,6 +37,10 @@ type Site struct {
 	names, labels []string
 	// The site is the text of span. That of a value lies within the statement or declaration of around.
 	span, around span
+
+	// Each change of the schema goes through all sites again, so what depends on their text alone is kept.
+	statement     func() *pg.Node
+	insertsOneRow func() bool
 }
 
 type siteKind byte
@@ -65,6 +72,8 @@ type Layout struct {
 	loops  []queryLoop
 	// whole is the outermost block.
 	whole span
+	// counts says that the body may ask how many rows a statement has touched.
+	counts bool
 
 	mu       sync.Mutex
 	variants map[[2]string]*Code
@@ -90,8 +99,23 @@ func (c *Code) Layout(trigger bool) *Layout {
 			s.Code = &Code{Dynamic: runTimeSQL}
 		}
 		s.Code.CatchesDuplicates, s.Code.CatchesOrphans = c.CatchesDuplicates, c.CatchesOrphans
+		s.statement, s.insertsOneRow = parsedOnce(s.sql), sync.OnceValue(s.findOneRowInsert)
 	}
+	body := strings.ToLower(c.body)
+	r.layout.counts = strings.Contains(body, "found") || strings.Contains(body, "row_count")
 	return r.layout
+}
+
+// parsedOnce gives a new Statement at each call. It keeps the tree encoded, which is small, and several times quicker to read than SQL.
+func parsedOnce(sql string) func() *pg.Node {
+	encoded := sync.OnceValues(func() ([]byte, error) { return proto.Marshal(Statement(sql)) })
+	return func() *pg.Node {
+		n := new(pg.Node)
+		if b, err := encoded(); err != nil || len(b) == 0 || proto.Unmarshal(b, n) != nil {
+			return nil
+		}
+		return n
+	}
 }
 
 // Targets returns the variables that get the values of a site.

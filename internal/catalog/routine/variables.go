@@ -49,7 +49,7 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 	if s.dynamic {
 		return Bound{}, true
 	}
-	statement := Statement(s.sql)
+	statement := s.statement()
 	if statement == nil {
 		return Bound{}, false
 	}
@@ -110,7 +110,7 @@ func ExpandRows(sql string, parameters int, fieldsOf func(parameter int) []strin
 
 // Width returns how many columns a site's statement gives, or zero if its text does not tell.
 func (s *Site) Width() int {
-	n := Statement(s.sql)
+	n := s.statement()
 	query := n.GetSelectStmt()
 	for query.GetLarg() != nil {
 		query = query.Larg

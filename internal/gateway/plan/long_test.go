@@ -73,6 +73,20 @@ func TestPlanningGrowsWithTheText(t *testing.T) {
 	}
 }
 
+func TestCallsGrowWithTheirCode(t *testing.T) {
+	cat := testCatalog(1)
+	cost := func(n int) uint64 {
+		return allocated(func() {
+			if f, _ := cat.Block("BEGIN " + repeated(n, "INSERT INTO accounts VALUES (#, '"+strings.Repeat("x", 100)+"');", " ") + " END"); len(f.FixedCalls()) != n {
+				t.Errorf("%d of %d inserts call", len(f.FixedCalls()), n)
+			}
+		})
+	}
+	if short, long := cost(150), cost(600); long > 5*short {
+		t.Errorf("150 inserts allocate %d bytes, and 600 allocate %d", short, long)
+	}
+}
+
 func TestPlanningEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/gateway/plan/confine"
 	"github.com/sluicedb/sluice/internal/gateway/plan/physical"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqlerr"
@@ -41,7 +42,7 @@ func testCatalog(version uint64) *catalog.Catalog {
 	}
 	number := func(name string) catalog.Column { return column(name, pgtype.Int8OID, "") }
 	text := func(name string) catalog.Column { return column(name, pgtype.TextOID, "") }
-	var contents catalog.Contents
+	contents := catalog.Contents{Prover: confine.Prover{}}
 	add := func(name string, kind catalog.Kind, keyColumns int, columns ...catalog.Column) *catalog.Relation {
 		r := &catalog.Relation{OID: uint32(20000 + len(contents.Relations)), Schema: "public", Name: name, Kind: kind, Columns: columns}
 		if keyColumns > 0 {
