@@ -43,6 +43,7 @@ var excuses = map[string]string{
 	// The ways into a user's code.
 	"pg_sluice.call_runner builds a statement":        "it calls a function of the owner's, and then only returns",
 	"pg_sluice.delegate runs a user's code":           "that is the last thing that it and its caller do",
+	"pg_sluice.list_other_rows runs a user's code":    "it rolls that back at once",
 	"pg_sluice.write_as_owner runs a user's code":     "it fails at once if the path has changed",
 	"pg_sluice.do_restricted_work runs a user's code": "it then looks up no name, and PostgreSQL puts the settings back",
 	"pg_sluice.do_restricted_work fetches":            "no user's code has run since the cursor was opened",

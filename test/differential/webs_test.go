@@ -24,6 +24,8 @@ type web struct {
 	tangled bool
 	// counted adds triggers that log each statement.
 	counted bool
+	// restless adds moves, and other DDL than that of foreign keys.
+	restless bool
 }
 
 func TestWebsOfKeys(t *testing.T)   { onClusters(t, "w", *statements/2, webs(web{})) }
@@ -32,6 +34,11 @@ func TestWebsOfWrites(t *testing.T) { onClusters(t, "x", *statements/2, webs(web
 //test:search
 func TestWebsOfStatementTriggers(t *testing.T) {
 	onClusters(t, "y", *statements/2, webs(web{tangled: true, counted: true}))
+}
+
+//test:search
+func TestWebsThatMove(t *testing.T) {
+	onClusters(t, "z", *statements/2, webs(web{tangled: true, restless: true}))
 }
 
 func webs(kind web) workload {
@@ -92,6 +99,14 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 		write := statement{sql: w.write(), extended: w.chance(50)}
 		if step%20 < webTables {
 			write.sql = w.fill(step % 20)
+		} else if w.restless && w.chance(4) {
+			move, err := p.move(w)
+			if history = append(history, move); err != nil {
+				seen.differ(fmt.Sprintf("%s\nSluice: %v", strings.Join(history, ";\n"), err))
+				return n
+			}
+		} else if w.restless && w.chance(6) {
+			write = statement{sql: w.migration()}
 		} else if w.tangled && w.chance(75) {
 			write.sql = pick(w.generator, w.together, w.together, w.chain, w.mergeRows)()
 		}
@@ -123,6 +138,47 @@ func (w *web) foreignKey(child, column int) string {
 	}
 	return fmt.Sprintf("ALTER TABLE t%d DROP CONSTRAINT IF EXISTS t%[1]d_r%d_fkey, ADD FOREIGN KEY (r%[2]d) REFERENCES t%d ON DELETE %s ON UPDATE %s",
 		child, column, parent, pick(w.generator, actions...), pick(w.generator, "NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "CASCADE", actions[len(actions)-1]))
+}
+
+// move gives a table another placement, unless that is refused.
+func (p *pair) move(w *web) (sql string, err error) {
+	table, key := w.IntN(webTables), pick(w.generator, "k", "id", "u", "r0", "")
+	switch w.shardKeys[table] {
+	case key:
+		return "SELECT", nil
+	case "":
+		sql = fmt.Sprintf("SELECT create_distributed_table%s('t%d', '%s')", pick(w.generator, "", "_concurrently"), table, key)
+	default:
+		if sql = fmt.Sprintf("SELECT alter_distributed_table('t%d', '%s')", table, key); key == "" {
+			sql = fmt.Sprintf("SELECT undistribute_table('t%d')", table)
+		}
+	}
+	switch got := p.run(p.sluice, statement{sql: sql}); {
+	case got.refused():
+		return "-- " + sql, nil
+	case got.err != nil:
+		return sql, got.err
+	}
+	w.shardKeys[table] = key
+	return sql, nil
+}
+
+// migration leaves a table's columns their names and their order.
+func (w *web) migration() string {
+	return strings.ReplaceAll(pick(w.generator,
+		"ALTER TABLE $t ADD extra int DEFAULT 7; ALTER TABLE $t DROP extra",
+		"ALTER TABLE $t DROP r2 CASCADE; ALTER TABLE $t ADD r2 int",
+		"ALTER TABLE $t ALTER "+pick(w.generator, "k", "u", "r1")+" TYPE "+pick(w.generator, "int", "bigint"),
+		"ALTER TABLE $t RENAME u TO was; ALTER TABLE $t RENAME was TO u",
+		"ALTER TABLE $t RENAME TO was; ALTER TABLE was RENAME TO $t",
+		"ALTER TABLE $t DROP CONSTRAINT $t_u_key, ADD CONSTRAINT $t_u_key UNIQUE (u)",
+		"DROP INDEX IF EXISTS $t_more; CREATE INDEX $t_more ON $t ("+pick(w.generator, "r0", "r1", "k, u", "abs(u)")+")",
+		"ALTER TABLE $t "+pick(w.generator, "DISABLE", "ENABLE", "ENABLE")+" TRIGGER USER",
+		"DROP TRIGGER IF EXISTS trace ON $t",
+		"CREATE OR REPLACE TRIGGER trace AFTER INSERT OR UPDATE OR DELETE ON $t FOR EACH ROW EXECUTE FUNCTION trace()",
+		"TRUNCATE $t CASCADE",
+		"REINDEX TABLE $t",
+	), "$t", fmt.Sprint("t", w.IntN(webTables)))
 }
 
 // fill gives a table the rows that it lacks. It fails if a parent is missing.

@@ -159,7 +159,7 @@ func Prepare(options Options) (*Cluster, error) {
 // Close stops the cluster, and deletes it unless keep is set.
 func (c *Cluster) Close(keep bool) error {
 	defer c.releasePorts()
-	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races(), c.panics())
+	err := errors.Join(c.Down(), c.lifeline.Close(), c.janitor.Wait(), c.races(), c.mistakes())
 	if keep {
 		fmt.Fprintf(os.Stderr, "%sthe cluster's logs and data are in %s\n", c.lastWarnings(), c.Dir)
 		return err

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/tools/verify/history"
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -42,6 +43,9 @@ const unflushedCommits = "a commit in an epoch is answered before it is flushed"
 
 // flushedCommits shows only outside them, which a busy machine would never be.
 const flushedCommits = "a commit that was not flushed is taken for one that was"
+
+// narrowClaim must show without any other client's commit.
+const narrowClaim = "a statement claims none of the keys that it writes"
 
 const loneInsertsTriggers = "a.node.GetInsertStmt() != nil && len(a.bound.Tables) == 1 && a.bound.Tables[0].Relation != nil && len(a.bound.Tables[0].Relation.Triggers)"
 
@@ -166,6 +170,10 @@ var plantedBugs = []plantedBug{{
 	"a write through a view ignores what the view reads",
 	"internal/gateway/plan/access.go", "a.noteUse(view, catalog.Reads, 0)", "_ = view",
 	threeShards, []history.Check{history.RealTime},
+}, {
+	narrowClaim,
+	"internal/gateway/execute/access.go", "access.Keys = t.keys", "if access.Keys = t.keys; access.Addition != 0 { access.Keys.Hashes = nil }",
+	twoShards, []history.Check{history.Recovery},
 }, {
 	"a wait for one shard gives the others no credit",
 	"internal/gateway/txn/wait.go", "progress, err := t.drain(); progress {", "progress, err := false, error(nil); progress {",
@@ -389,6 +397,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Skip("needs PostgreSQL 17 or later in SLUICE_PG_BIN")
 			}
 			program := buildOver(t, bug.overlay(t))
+			if bug.name != narrowClaim { // the audit would keep some from the checks that they are planted for
+				t.Setenv(overreach.Switch, "off")
+			}
 			testcluster.Lengthen(t, func(factor int) error {
 				flags := duration.ReplaceAllStringFunc(bug.flags, func(given string) string {
 					d, _ := time.ParseDuration(given)

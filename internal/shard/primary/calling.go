@@ -47,6 +47,7 @@ func (b *branch) runCallingJob() {
 	j.piece(j.begin)
 	for i := range b.Job.Statements {
 		j.piece(func() *core.Failure { return j.statement(i) })
+		j.piece(j.auditStopped)
 	}
 	j.piece(j.end)
 	// A signal may yet fail the waiting statement, so the gateway must not count on it.
@@ -107,11 +108,25 @@ func (j *callingJob) statement(i int) *core.Failure {
 	if !j.line.Waiting() {
 		return j.send(i, s)
 	}
+	if j.claim = j.beginAudit(s); j.claim != nil {
+		if j.exchange(j.line); j.Result.Failure != nil {
+			return nil
+		}
+	}
 	if err := j.order(i, s); err != nil {
 		return classify(err)
 	}
 	j.steps = append(j.steps, step(i))
 	j.exchange(j.line)
+	return nil
+}
+
+// auditStopped follows a statement that has ended, or come to a call.
+func (j *callingJob) auditStopped() *core.Failure {
+	if j.endAudit(j.claim); j.claim != nil && j.line.Waiting() {
+		j.exchange(j.line)
+	}
+	j.claim = nil
 	return nil
 }
 

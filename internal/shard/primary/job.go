@@ -74,7 +74,7 @@ func (b *branch) work() {
 		watch := b.watchRead()
 		b.runPipeline()
 		result.Took = time.Since(started)
-		if timed = watch != nil; timed {
+		if timed = watch != nil && !b.relay.audited; timed {
 			quick, lingered = !watch.Exceeds(quickTime), watch.Exceeds(rescueAfter)
 		}
 	}

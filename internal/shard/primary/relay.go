@@ -239,6 +239,9 @@ func (x *relay) failed(current step, e *sqlerr.Error) {
 	x.stopped = x.stopped || e.SeverityUnlocalized == "ERROR" || x.at < slices.Index(x.steps, ends)
 	e.Where = withoutLockWrapper(e.Where)
 	x.blameRoom(current, e)
+	if current == endsAudit {
+		x.failAudited(e)
+	}
 	f := classify(e)
 	if x.t.ShowsCut(x.t.ctx, e.File, e.Message) {
 		f = damaged(e)

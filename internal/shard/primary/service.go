@@ -25,6 +25,7 @@ import (
 	"github.com/sluicedb/sluice/internal/secret"
 	"github.com/sluicedb/sluice/internal/shard/core"
 	"github.com/sluicedb/sluice/internal/shard/guard"
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 	"github.com/sluicedb/sluice/internal/shard/replicate"
 	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/snapshot"
@@ -155,7 +156,7 @@ func (ignore) Closed(error)              {}
 func (s *Service) Serve(ctx context.Context, number Term) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now()}
+	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now(), auditor: overreach.New()}
 	if err := t.start(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 	"github.com/sluicedb/sluice/internal/tools/client"
 	"github.com/sluicedb/sluice/internal/tools/local"
 	"github.com/sluicedb/sluice/internal/tools/verify/clients"
@@ -96,6 +98,7 @@ func (o *options) newCluster(ctx context.Context, dir string) (*faults.Injector,
 	if err != nil {
 		return nil, err
 	}
+	cluster.Env = append(cluster.Env, overreach.Switch+"="+cmp.Or(os.Getenv(overreach.Switch), "on"))
 	injector.Cluster, injector.Needed = cluster, append(injector.Needed, cluster.Program)
 	return injector, nil
 }
@@ -151,11 +154,11 @@ func (o *options) judge(ctx context.Context, dir string, load *clients.Load, inj
 	}
 	if h.OutsideFaults = injector == nil; injector != nil {
 		h.Faults, h.Crashes, h.Stuck = injector.Faults, injector.Crashes, append(h.Stuck, injector.Stuck...)
-		panics, err := injector.Cluster.Panics()
+		mistakes, err := injector.Cluster.Mistakes()
 		if err != nil {
 			return err
 		}
-		h.FalseAlarms, h.Crashes = injector.FalseAlarms, append(h.Crashes, panics...)
+		h.FalseAlarms, h.Crashes = injector.FalseAlarms, append(h.Crashes, mistakes...)
 	}
 	if o.restores > 0 {
 		if err := injector.Cluster.Down(); err != nil {

@@ -7,14 +7,16 @@ import (
 	"os"
 	"regexp"
 	"strings"
+
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 )
 
 // panicked matches a log's line for a panic that was recovered, or Go's report of one that was not, with its first stack.
 var panicked = regexp.MustCompile(`(?m)^.*\bstack(=|":)"goroutine \d.*|^(panic|fatal error): (.+\n)+\n?(.+\n)*`)
 
-// Panics describes the first panic in each of the nodes' logs, recovered or not.
-// It leaves out those by which etcd refuses a disk that is full or damaged.
-func (c *Cluster) Panics() (found []string, err error) {
+// Mistakes describes the first panic in each of the nodes' logs, recovered or not, and the first claim that was too narrow.
+// It leaves out the panics by which etcd refuses a disk that is full or damaged.
+func (c *Cluster) Mistakes() (found []string, err error) {
 	logs, err := os.ReadDir(c.path("logs"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -27,6 +29,9 @@ func (c *Cluster) Panics() (found []string, err error) {
 		text, unread := os.ReadFile(path)
 		if report := firstPanic(string(text)); report != "" {
 			found = append(found, fmt.Sprintf("%s has a panic:\n%s", path, report))
+		}
+		if report := firstOverreach(string(text)); report != "" {
+			found = append(found, fmt.Sprintf("%s says that %s:\n%s", path, overreach.Message, report))
 		}
 		if !errors.Is(unread, fs.ErrNotExist) { // old ones are removed
 			err = errors.Join(err, unread)
@@ -46,4 +51,10 @@ func firstPanic(log string) string {
 		}
 	}
 	return ""
+}
+
+func firstOverreach(log string) string {
+	_, rest, _ := strings.Cut(log, overreach.Message+`"`)
+	line, _, _ := strings.Cut(rest, "\n")
+	return line
 }

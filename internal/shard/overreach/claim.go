@@ -1,0 +1,88 @@
+package overreach
+
+import (
+	"slices"
+
+	"github.com/sluicedb/sluice/internal/shardwire"
+)
+
+// way is a kind of use that a backend can show.
+type way string
+
+const (
+	// open, lock, write and exclude are table locks: those of any query, of FOR UPDATE and its kin, of a write, and all stronger ones.
+	open    way = "open"
+	lock    way = "lock"
+	write   way = "write"
+	exclude way = "exclude"
+	// scan is a search of a table or one of its indexes, and remove the deletion of a row that has a unique key.
+	scan   way = "scan"
+	remove way = "remove"
+	// key is a write or a lock of a row whose shard key is not among the Hashes.
+	key way = "key"
+	// draw is a use of a sequence, and advise an advisory lock.
+	draw   way = "draw"
+	advise way = "advise"
+)
+
+// claim is what the backend is told of an Access.
+type claim struct {
+	// Serial pairs BeginSQL with EndSQL.
+	Serial, Schema uint64
+	// Ways has the tables that may be used in each way. One that is missing is not confined.
+	Ways map[way][]uint32
+	// Targets are the tables whose counts and rows are compared, whether or not the backend has locked them yet.
+	Targets []uint32
+	Hashes  []int64
+}
+
+func claimOf(s *shardwire.Statement) claim {
+	a := &s.Access
+	c := claim{Ways: map[way][]uint32{}, Targets: []uint32{}, Hashes: []int64{}}
+	if a.Proved() {
+		changed, referred := a.Writes.With(a.Locks), a.Refers
+		searched := a.Reads.With(a.Locks).With(referred)
+		if a.Blind() {
+			searched = searched.Within(changed.With(referred))
+		}
+		// A write takes weaker locks on its own table too, as to find a row's partition.
+		c.confine(open, searched.With(a.Writes))
+		c.confine(scan, searched)
+		c.confine(lock, changed.With(referred))
+		c.confine(write, a.Writes)
+		if s.Changes() && !changed.Endless() {
+			c.Targets = slices.AppendSeq(c.Targets, changed.OIDs())
+		}
+		if !a.Keys.All {
+			c.confine(key, shardwire.NoTables)
+		}
+		for _, hash := range a.Keys.Hashes {
+			c.Hashes = append(c.Hashes, int64(hash))
+		}
+	}
+	if a.Shares() {
+		c.confine(remove, a.Removes)
+		c.confine(exclude, shardwire.NoTables)
+		if a.LocksTables() {
+			c.confine(exclude, a.Locks)
+		}
+	}
+	if !s.HidesLocks() {
+		c.confine(advise, shardwire.NoTables)
+	}
+	if !s.MayDraw() && !a.Sequences.Has(shardwire.Recalls) {
+		c.confine(draw, shardwire.NoTables)
+	}
+	if !s.Changes() {
+		for _, w := range []way{lock, write, exclude} {
+			c.confine(w, shardwire.NoTables)
+		}
+	}
+	return c
+}
+
+func (c *claim) confine(w way, tables shardwire.Tables) {
+	if delete(c.Ways, w); !tables.Endless() {
+		c.Ways[w] = slices.AppendSeq([]uint32{}, tables.OIDs())
+	}
+}
