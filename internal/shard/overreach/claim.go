@@ -2,6 +2,7 @@ package overreach
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -39,21 +40,25 @@ type claim struct {
 func claimOf(s *shardwire.Statement) claim {
 	a := &s.Access
 	c := claim{Ways: map[way][]uint32{}, Targets: []uint32{}, Hashes: []int64{}}
+	// These lock tables or sequences, and read none of their rows: PostgreSQL's functions that print definitions, its views that call such, and a gateway's samples of types.
+	looksAtTables := a.Reads.Meets(shardwire.UnknownTables) || strings.Contains(s.SQL, "pg_get_") || strings.Contains(s.SQL, " WHERE false")
 	if a.Proved() {
-		changed, referred := a.Writes.With(a.Locks), a.Refers
-		searched := a.Reads.With(a.Locks).With(referred)
+		changed := a.Writes.With(a.Locks)
+		searched, targets := a.Reads.With(a.Locks).With(a.Refers), changed
+		if !looksAtTables {
+			// A write takes weaker locks on its own table too, as to find a row's partition.
+			c.confine(open, searched.With(a.Writes))
+		}
 		if a.Blind() {
-			searched = searched.Within(changed.With(referred))
+			searched, targets = searched.Within(changed.With(a.Refers)), changed.With(a.Reads)
 		}
-		// A write takes weaker locks on its own table too, as to find a row's partition.
-		c.confine(open, searched.With(a.Writes))
 		c.confine(scan, searched)
-		c.confine(lock, changed.With(referred))
+		c.confine(lock, changed.With(a.Refers))
 		c.confine(write, a.Writes)
-		if s.Changes() && !changed.Endless() {
-			c.Targets = slices.AppendSeq(c.Targets, changed.OIDs())
+		if !targets.Endless() {
+			c.Targets = slices.AppendSeq(c.Targets, targets.OIDs())
 		}
-		if !a.Keys.All {
+		if !a.Keys.All && s.Changes() {
 			c.confine(key, shardwire.NoTables)
 		}
 		for _, hash := range a.Keys.Hashes {
@@ -70,7 +75,7 @@ func claimOf(s *shardwire.Statement) claim {
 	if !s.HidesLocks() {
 		c.confine(advise, shardwire.NoTables)
 	}
-	if !s.MayDraw() && !a.Sequences.Has(shardwire.Recalls) {
+	if !s.MayDraw() && !a.Sequences.Has(shardwire.Recalls) && !looksAtTables {
 		c.confine(draw, shardwire.NoTables)
 	}
 	if !s.Changes() {
