@@ -135,6 +135,34 @@ func TestDeferredKeyWaitsForACommitThatMayBeAcknowledged(t *testing.T) {
 	})
 }
 
+// The checks are those of earlier statements, so they read what the code that sets them off does not name.
+func TestChecksThatCodeSetsOffWaitForACommitThatMayBeAcknowledged(t *testing.T) {
+	s := setUp(t, withTurns).withRate()
+	key := s.neighbor(1)
+	s.do(`CREATE TABLE @t_children (id int REFERENCES @t DEFERRABLE INITIALLY DEFERRED); CREATE TABLE @t_watched (id int);
+		SELECT create_distributed_table('@t_children', 'id'), create_distributed_table('@t_watched', 'id');
+		CREATE FUNCTION @t_watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT EXISTS (SELECT FROM @t WHERE id = NEW.id); RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER watch AFTER INSERT ON @t_watched INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION @t_watch();
+		CREATE FUNCTION @t_settle() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN @t_rate(); END $$`)
+	t.Cleanup(func() { s.do("DROP TABLE @t_children, @t_watched") })
+	const settle = "SELECT @t_settle() FROM @t WHERE id = @1"
+	var waiting []*session
+	for _, table := range []string{"@t_children", "@t_watched"} {
+		child := s.another(1)
+		child.do(readCommitted + settle + "; ROLLBACK") // so that it needs no description from shard 0
+		child.do(fmt.Sprintf(readCommitted+"INSERT INTO %s VALUES (%d); SELECT FROM @t WHERE id = @1", table, key))
+		child.do("SET statement_timeout = '200ms'")
+		waiting = append(waiting, child)
+	}
+	s.inDoubt(fmt.Sprintf(add(0, 1)+"; INSERT INTO @t VALUES (%d, 0)", key), "shard-1-a", func() {
+		for _, child := range waiting {
+			child.want(settle, "", "57014")
+			child.do("ROLLBACK")
+		}
+		waiting = nil
+	})
+}
+
 func TestSnapshotDoesNotPassARowThatGotTheKey(t *testing.T) {
 	s := setUp(t, withTurns)
 	other, key := s.another(1), s.neighbor(0)

@@ -210,6 +210,7 @@ func (a *analysis) tablesAccess() shardwire.Access {
 		Code:      cmp.Or(shardwire.If(r.Folds, shardwire.Folds), shardwire.If(!r.Code, shardwire.NoCode)),
 		Sequences: shardwire.If(r.Draws, shardwire.Draws) | shardwire.If(r.Recalls, shardwire.Recalls) | shardwire.If(r.RecallsShared, shardwire.Forgets),
 		Care:      shardwire.If(!r.Traces, shardwire.Traceless),
+		Waits:     shardwire.If(r.SetsConstraints, shardwire.Settles),
 	}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,

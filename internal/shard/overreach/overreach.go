@@ -62,6 +62,9 @@ func (a *Auditor) Claim(r *shardwire.Request, s *shardwire.Statement) []byte {
 	if s.Options&shardwire.Describe != 0 || r.Flags.Has(shardwire.Postponed) || s.Changes() && !s.Access.Shares() {
 		return nil
 	}
+	if s.Access.Waits.Has(shardwire.Settles) { // the claims of earlier statements count for it too
+		return nil
+	}
 	if verb := sqltext.Scan(s.SQL, 0); !s.Resumes() && !slices.Contains(verbs, strings.ToUpper(s.SQL[verb.Start:verb.End])) {
 		return nil
 	}
