@@ -117,7 +117,10 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 				want = p.run(p.plain, s)
 			}
 			n++
-			if seen.count(s, got); !got.equals(want) {
+			if seen.count(s, got); w.restless && p.tookFreedValue(s, got, want) {
+				p.t.Logf("a unique value was taken before it was freed: %s", s.sql)
+				return n
+			} else if !got.equals(want) {
 				seen.differ(fmt.Sprintf("%s;\n%s\nSluice:     %v\nPostgreSQL: %v", strings.Join(history, ";\n"), write.sql, got, want))
 				return n
 			}
@@ -128,6 +131,18 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 		}
 	}
 	return n
+}
+
+// tookFreedValue reports whether PostgreSQL has failed only because one write of a WITH, or one row of a MERGE, came before the one that frees its value of u.
+// PostgreSQL promises no order there, and across shards the one that frees it goes first.
+func (p *pair) tookFreedValue(s statement, got, want answer) bool {
+	if got.err != nil || want.err == nil || !strings.HasSuffix(want.err.ConstraintName, "_u_key") || !strings.HasPrefix(s.sql, "WITH") && !strings.HasPrefix(s.sql, "MERGE") {
+		return false
+	}
+	value := strings.TrimSuffix(strings.TrimPrefix(want.err.Detail, "Key (u)="), " already exists.")
+	holders := statement{sql: fmt.Sprintf("SELECT id FROM %s WHERE u = %s", want.err.TableName, value)}
+	before, after := p.run(p.plain, holders).rows, p.run(p.sluice, holders).rows
+	return len(before) == 1 && len(after) == 1 && before[0] != after[0]
 }
 
 func (w *web) foreignKey(child, column int) string {

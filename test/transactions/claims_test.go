@@ -183,6 +183,19 @@ func TestSnapshotDoesNotPassARowThatGotTheKey(t *testing.T) {
 	}
 }
 
+// The second row is sent to meet the first, which is then left out. Rows are sent together only if two or more repeat a value.
+func TestSnapshotDoesNotPassARowThatWasStoredInAnothersPlace(t *testing.T) {
+	s := setUp(t, withTurns)
+	key := s.neighbor(0)
+	s.do("CREATE TABLE @t_users (id int PRIMARY KEY, address text UNIQUE); SELECT create_distributed_table('@t_users', 'id'); INSERT INTO @t_users VALUES (@0, 'old')")
+	read := fmt.Sprintf("SELECT address FROM @t_users WHERE id = %d", key)
+	s.want("BEGIN;"+read, "", "")
+	s.another(1).do(fmt.Sprintf("INSERT INTO @t_users VALUES (@0, 'new'), (%d, 'new'), (@2, 'far'), (@2, 'far') ON CONFLICT DO NOTHING;", key) + add(1, 1))
+	s.wantOrRestart("SELECT n FROM @t WHERE id = @1 FOR UPDATE", "0")
+	s.do("ROLLBACK")
+	s.want(read, "new", "")
+}
+
 func TestLockingCursorKeepsToTheSnapshot(t *testing.T) {
 	s := setUp(t, withoutTurns)
 	s.do("INSERT INTO @t VALUES (@0, 1)")

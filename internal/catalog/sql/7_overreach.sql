@@ -32,7 +32,7 @@ BEGIN
         FROM pg_index WHERE indrelid = oid) AS indexes, LATERAL (VALUES
           ('scan', pg_stat_get_xact_numscans(oid) + searches),
           ('write', pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)),
-          ('remove', CASE WHEN keyed THEN pg_stat_get_xact_tuples_deleted(oid) ELSE 0 END)) AS counts (way, amount)
+          ('remove', CASE WHEN keyed THEN pg_stat_get_xact_tuples_deleted(oid) - pg_stat_get_xact_tuples_inserted(oid) ELSE 0 END)) AS counts (way, amount)
         WHERE relkind IN ('r', 'm')
     ) AS uses (name, amount));
 END $$;

@@ -15,7 +15,7 @@ import (
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
-// meetConflicts returns where the rows of an upsert go, given the hashes of their own shard keys. AllNew says that none meets a stored row.
+// meetConflicts returns where the rows of an upsert go, given the hashes of their own shard keys. AllNew says that none meets another row, stored or proposed.
 func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64) (met []uint64, allNew bool, err error) {
 	r := e.run
 	if e.onlyPlans || len(own) == 0 {
@@ -49,7 +49,7 @@ func (e *execution) meetConflicts(u *physical.Upsert, rows *table, own []uint64)
 		}
 		r.keyWrites.misplaced = r.keyWrites.misplacement(u, meeting)
 	}
-	return met, !meeting.Stored, nil
+	return met, !meeting.Stored && slices.Equal(met, own), nil
 }
 
 // watchedValues returns each row's values in the keys that ON CONFLICT watches.

@@ -16,7 +16,7 @@ const (
 	lock    way = "lock"
 	write   way = "write"
 	exclude way = "exclude"
-	// scan is a search of a table or one of its indexes, and remove the deletion of a row that has a unique key.
+	// scan is a search of a table or one of its indexes, and remove the deletion of more rows with unique keys than are inserted.
 	scan   way = "scan"
 	remove way = "remove"
 	// key is a write or a lock of a row whose shard key is not among the Hashes.

@@ -57,15 +57,23 @@ func New() *Auditor {
 // verbs begin the statements that take a snapshot anyway. DDL changes the descriptions by which tables are named.
 var verbs = []string{"SELECT", "VALUES", "TABLE", "WITH", "(", "INSERT", "UPDATE", "DELETE", "MERGE", "COPY", "CALL", "DO"}
 
+func isAuditable(s *shardwire.Statement) bool {
+	switch a := &s.Access; {
+	case s.Options&shardwire.Describe != 0, s.Changes() && !a.Shares():
+		return false
+	case a.Waits.Has(shardwire.Settles): // the claims of earlier statements count for it too
+		return false
+	case s.Options&shardwire.Privileged != 0 && a.Blind() && a.Reads.With(a.Writes).With(a.Locks) == "":
+		// Moving a table and filling a key claim nothing on purpose, so that they restart none of its writers.
+		return false
+	}
+	verb := sqltext.Scan(s.SQL, 0)
+	return s.Resumes() || slices.Contains(verbs, strings.ToUpper(s.SQL[verb.Start:verb.End]))
+}
+
 // Claim returns the argument for BeginSQL and EndSQL, or nil if this run of s is not audited.
 func (a *Auditor) Claim(r *shardwire.Request, s *shardwire.Statement) []byte {
-	if s.Options&shardwire.Describe != 0 || r.Flags.Has(shardwire.Postponed) || s.Changes() && !s.Access.Shares() {
-		return nil
-	}
-	if s.Access.Waits.Has(shardwire.Settles) { // the claims of earlier statements count for it too
-		return nil
-	}
-	if verb := sqltext.Scan(s.SQL, 0); !s.Resumes() && !slices.Contains(verbs, strings.ToUpper(s.SQL[verb.Start:verb.End])) {
+	if r.Flags.Has(shardwire.Postponed) || !isAuditable(s) {
 		return nil
 	}
 	first := uint32(firstReads)
