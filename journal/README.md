@@ -154,6 +154,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | Checking | [checker](checker.md) | How is a recorded history judged? |
 | | [promises](promises.md) | What did clients that share no code with Sluice find? |
 | | [restored-tests](restored-tests.md) | Which tests and promises had been weakened, and which are back? |
+| | [audited-claims](audited-claims.md) | How is the planner held to what it claims of a statement? |
 | | [last-check](last-check.md) | Do the promises hold on the last commit? |
 | | [regression-tests](regression-tests.md) | What do PostgreSQL's own tests find? |
 | | [excuses](excuses.md) | How were lost locks and the queries inside functions made right, without slowing keyed statements? |

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -74,6 +75,7 @@ func TestAShardRefusesToCommitOneCopy(t *testing.T) {
 	s.do("SELECT create_distributed_function('@t_raise(int)', '$1')")
 	testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 1))).Run("%s",
 		s.names.Replace("UPDATE pg_proc SET prosrc = 'BEGIN UPDATE @t_rates SET rate = 1; END' WHERE proname = '@t_raise'"))
+	s.do(overreach.Exempt)
 	s.do("SELECT @t_raise(@0)")
 	for _, text := range []string{"SELECT @t_raise(@1)", "BEGIN; SELECT @t_raise(@0); SELECT @t_raise(@1); COMMIT"} {
 		if _, code := s.send(text); code != "0A000" {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/overreach"
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
@@ -27,7 +28,7 @@ func TestTransactionThatNearlyFillsTheLockTableGivesWay(t *testing.T) {
 	other, shard := hog.another(0), testcluster.Dial(t, cluster.SocketDSN(cluster.Primary(t, 0)))
 	fill := fmt.Sprintf("(SELECT count(sluice.backend_lock(g)) FROM generate_series(1, %d) g)", shard.Int("SELECT sluice.lock_table_size() * 92 / 100"))
 	other.do("BEGIN; UPDATE @t SET n = 1 WHERE id = @1; SELECT pg_advisory_xact_lock(-1)")
-	hog.Run("SET sluice.retry_timeout = '2min'")
+	hog.Run("SET sluice.retry_timeout = '2min'; " + overreach.Exempt)
 	hog.Run("SELECT pg_sleep(least(count(sluice.backend_lock(g)), count(sluice.backend_lock_shared(g)), 2.5)) FROM pg_class, generate_series(1, %d) g WHERE oid = 1259",
 		shard.Int("SELECT sluice.lock_table_size() / 2")) // whose two modes share an entry
 	hog.Fails("53200", "SELECT pg_sleep("+fill+") FROM pg_class LIMIT 1")

@@ -52,6 +52,9 @@ func claimOf(s *shardwire.Statement) claim {
 		if a.Blind() {
 			searched, targets = searched.Within(changed.With(a.Refers)), changed.With(a.Reads)
 		}
+		if s.Options&shardwire.Privileged != 0 { // it may look for the rows that a write has just stored
+			searched.Add(a.Writes)
+		}
 		c.confine(scan, searched)
 		c.confine(lock, changed.With(a.Refers))
 		c.confine(write, a.Writes)

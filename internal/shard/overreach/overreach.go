@@ -23,6 +23,9 @@ const (
 	// Switch is the environment variable that turns the audit on, if it is "on". Test clusters and sluice verify set it.
 	// Users gain nothing by it, and a statement that it picks takes about a millisecond more. See journal/audited-claims.md.
 	Switch = "SLUICE_AUDIT_CLAIMS"
+	// Exempt is for the session of a test that misleads the planner on purpose.
+	Exempt  = "SET " + setting + " = off"
+	setting = "audit.claims"
 	// Message is what a node logs of a claim that was too narrow.
 	Message = "a statement has used more than its plan claimed"
 
@@ -73,7 +76,7 @@ func isAuditable(s *shardwire.Statement) bool {
 
 // Claim returns the argument for BeginSQL and EndSQL, or nil if this run of s is not audited.
 func (a *Auditor) Claim(r *shardwire.Request, s *shardwire.Statement) []byte {
-	if r.Flags.Has(shardwire.Postponed) || !isAuditable(s) {
+	if r.Flags.Has(shardwire.Postponed) || !isAuditable(s) || r.Settings.Get(setting) == "off" {
 		return nil
 	}
 	first := uint32(firstReads)
