@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/shardkey"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
 )
@@ -235,10 +236,10 @@ func (b *binder) link(q *Query) {
 	}
 	var visit func(s *Source)
 	visit = func(s *Source) {
+		whole := s.CTE != nil && (len(s.CTE.Uses) > 1 || s.CTE.Query.Select == nil || b.acts(s.CTE))
 		for _, field := range s.Fields {
 			if c := field.Column; c.Source == s && c.output != nil {
-				shared := s.CTE != nil && (len(s.CTE.Uses) > 1 || s.CTE.Query.Select == nil)
-				b.linkOutput(q, c.output, c, true, !shared)
+				b.linkOutput(q, c.output, c, true, !whole)
 			}
 		}
 		if s.join != nil {
@@ -249,6 +250,18 @@ func (b *binder) link(q *Query) {
 	for _, s := range q.From {
 		visit(s)
 	}
+}
+
+// acts reports whether a WITH query locks rows, or calls a function that changes something. PostgreSQL then does that for the rows that the outer query drops, too.
+func (b *binder) acts(cte *CTE) bool {
+	changes := func(f *catalog.Function) bool { return f.Stores || f.Holds || f.WritesRows(f.Footprint) }
+	return tree.Any(cte.Definition.Ctequery, func(n *pg.Node) bool {
+		if call := n.GetFuncCall(); call != nil {
+			schema, name := tree.Name(call.Funcname)
+			return slices.ContainsFunc(b.catalog.Candidates(b.path, schema, name, len(call.Args)), changes)
+		}
+		return n.GetLockingClause() != nil
+	})
 }
 
 // equalColumns returns the pairs of columns that a condition equates.
