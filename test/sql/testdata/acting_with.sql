@@ -23,8 +23,7 @@ CREATE VIEW seeing_all AS WITH x AS (SELECT k, see(k) FROM t) TABLE x
 SELECT * FROM seeing_all WHERE k = 1
 DELETE FROM seen RETURNING k
 CREATE FUNCTION see_all(key int) RETURNS SETOF int LANGUAGE sql AS 'WITH x AS (SELECT k, see(k) FROM t) SELECT see FROM x WHERE k = key'
-SELECT see_all(1)
-DELETE FROM seen RETURNING k
+refused: SELECT see_all(1)
 CREATE FUNCTION lock_all(key int) RETURNS SETOF int LANGUAGE sql AS 'WITH x AS (SELECT k FROM t FOR UPDATE) SELECT k FROM x WHERE k = key'
 BEGIN
 SELECT lock_all(1)
