@@ -156,7 +156,10 @@ func (ignore) Closed(error)              {}
 func (s *Service) Serve(ctx context.Context, number Term) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now(), auditor: overreach.New()}
+	t := &term{Term: number, config: &s.config, ctx: ctx, end: end, began: time.Now()}
+	if !t.KeepsCatalog { // which lacks its functions
+		t.auditor = overreach.New()
+	}
 	if err := t.start(); err != nil {
 		return err
 	}
