@@ -54,5 +54,5 @@ func TestOneRouteToShards(t *testing.T) {
 	}
 	// But for DDL, the others send only Sluice's own statements.
 	expect(t, "files that send to shards", slices.Compact(senders),
-		"advisory/advisory.go", "ddl/send.go", "execute/send.go", "feed/log.go", "feed/store.go", "loan/loan.go", "shards/read.go", "survey/survey.go")
+		"advisory/questions.go", "ddl/send.go", "execute/send.go", "feed/log.go", "feed/store.go", "loan/loan.go", "shards/read.go", "survey/survey.go")
 }
