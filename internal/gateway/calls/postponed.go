@@ -101,14 +101,20 @@ func (l *Listing) roundsSQL(cat *catalog.Catalog, locks *plan.LateLocks, width i
 		locks.Wanted(), strings.Join(next, ", "), more, portionsSQL(locks, "SELECT "+strings.Join(rows, ", "))), err
 }
 
-// RecheckedSQL is LockingSQL for rows that are locked already.
+// RecheckedSQL is LockingSQL for rows that have their values already.
 func (a *Answer) RecheckedSQL(cat *catalog.Catalog, r *plan.Recheck, rows string, settings []string) (string, error) {
 	items, width := make([]string, len(a.Columns)), len(a.Columns)+r.Keys
 	for i := range items {
 		items[i] = rowColumn(i)
 	}
-	check, err := (&Listing{Settings: settings}).callSQL(cat, r.Check, len(items), width, []plan.Column{{Type: pgtype.BoolOID}})
-	return a.fromInputs(items, rows, width) + ", " + check, err
+	for _, check := range r.Checks {
+		call, err := (&Listing{Settings: settings}).callSQL(cat, check.SQL, len(items)+check.From, len(items)+check.To, []plan.Column{{Type: pgtype.BoolOID}})
+		if err != nil {
+			return "", err
+		}
+		rows = fmt.Sprintf("SELECT sluice_inputs.* FROM %s, %s OFFSET 0", asInputs(rows, width), call) // which keeps the checks in their order
+	}
+	return a.fromInputs(items, rows, width), nil
 }
 
 // portionsSQL returns a query with one row for each call that locks listed rows, and an array for each of their keys.
@@ -159,14 +165,18 @@ func (l *Listing) callSQL(cat *catalog.Catalog, sql string, from, to int, result
 
 // fromInputs selects an item for each column from rows of some width.
 func (a *Answer) fromInputs(items []string, rows string, width int) string {
+	for i, c := range a.Columns {
+		items[i] += " AS " + sqltext.Quote(c.Name)
+	}
+	return fmt.Sprintf("SELECT %s FROM %s", strings.Join(items, ", "), asInputs(rows, width))
+}
+
+func asInputs(rows string, width int) string {
 	names := make([]string, width)
 	for i := range names {
 		names[i] = fmt.Sprint("c", i)
 	}
-	for i, c := range a.Columns {
-		items[i] += " AS " + sqltext.Quote(c.Name)
-	}
-	return fmt.Sprintf("SELECT %s FROM (%s) AS sluice_inputs (%s)", strings.Join(items, ", "), rows, strings.Join(names, ", "))
+	return fmt.Sprintf("(%s) AS sluice_inputs (%s)", rows, strings.Join(names, ", "))
 }
 
 func rowColumn(i int) string { return fmt.Sprint("sluice_inputs.c", i) }

@@ -77,37 +77,51 @@ func (c *calling) lateLocks(env *Env, s Statement, q *plan.Query, written shardw
 	if len(s.Bind) > maxLateParams {
 		return nil, nil
 	}
-	values := calledValues(s)
-	locks, watched := q.LockLate(values, written, false), written
-	if locks != nil && locks.Singly && locks.Joins {
-		if refused, err := c.refuses(env, locks.Rows, s.ParamTypes); err != nil {
-			return nil, err
-		} else if refused {
-			watched = ""
-			locks = q.LockLate(values, watched, false)
-		}
-	}
+	caller := plan.LateCaller{Values: calledValues(s), Written: written}
+	locks := q.LockLate(caller)
 	if locks != nil && locks.Rights != nil {
-		if granted, err := c.askRights(env, locks.Rights); err != nil {
+		granted, err := c.askRights(env, locks.Rights)
+		if err != nil {
 			return nil, err
-		} else if !granted {
-			locks = q.LockLate(values, watched, true)
+		}
+		if caller.Restricted = !granted; caller.Restricted {
+			locks = q.LockLate(caller)
 		}
 	}
-	if locks != nil && locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {
+	if locks != nil && locks.Singly && locks.Joins {
+		var err error
+		if caller.Apart, err = c.refuses(env, locks.Lock, s.ParamTypes); err != nil {
+			return nil, err
+		} else if caller.Apart {
+			locks = q.LockLate(caller)
+		}
+	}
+	if locks == nil || locks.Reads != "" && (c.run.env.txn.ReadsCommitted() || written.Meets(locks.Reads)) {
 		return nil, nil
 	}
-	if locks != nil && locks.More != "" {
-		if refused, err := c.refuses(env, locks.More, s.ParamTypes); err != nil || refused {
+	doubtful := []string{locks.More}
+	if caller.Apart {
+		doubtful = append(doubtful, locks.Rows, locks.Lock)
+	}
+	for _, sql := range slices.DeleteFunc(doubtful, func(sql string) bool { return sql == "" }) {
+		if refused, err := c.refuses(env, sql, s.ParamTypes); err != nil || refused {
 			return nil, err
 		}
 	}
 	return locks, nil
 }
 
-// recheck serves a query that locks its rows at once. It returns nil if the code writes none of them, or if that cannot be told.
+// recheck serves any other query that locks. It returns nil if that must lock its rows at once, and the code writes none of them or that cannot be told.
 func (c *calling) recheck(env *Env, s Statement, q *plan.Query, written shardwire.Tables) (*plan.Recheck, error) {
-	r := q.Recheck(written)
+	if !c.run.env.txn.ReadsCommitted() {
+		if r, err := c.ifAllowed(env, s, q.Recheck(written, true)); r != nil || err != nil {
+			return r, err
+		}
+	}
+	return c.ifAllowed(env, s, q.Recheck(written, false))
+}
+
+func (c *calling) ifAllowed(env *Env, s Statement, r *plan.Recheck) (*plan.Recheck, error) {
 	if r == nil {
 		return nil, nil
 	}

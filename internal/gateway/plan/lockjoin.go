@@ -280,9 +280,9 @@ func (b *builder) countsCandidates(limit *pg.Node) bool {
 	})
 }
 
-// passesVersions reports whether a gathered table can take the system columns along that a JoinLock needs. Nothing else must notice them.
+// passesVersions reports whether a gathered table can take the system columns along that a JoinLock or a Recheck needs. Nothing else must notice them.
 func (b *builder) passesVersions(bound *scope.Statement, table *scope.Source) bool {
-	return b.listing && table.Query == bound.Root && !table.UsedWhole() &&
+	return (b.listing || onlySpellsPlaces(bound, table)) && table.Query == bound.Root && !table.UsedWhole() &&
 		!slices.ContainsFunc(table.System, func(name string) bool { return !slices.Contains(versionColumns, name) }) &&
 		!tree.Any(bound.Root.Node(), func(n *pg.Node) bool { return tree.Equal(n, tree.Star(table.Name), nil) })
 }

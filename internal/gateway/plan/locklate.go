@@ -72,9 +72,19 @@ func windowOf(s *pg.SelectStmt, values [][]byte) (w Window, known bool) {
 	return w, known
 }
 
-// LockLate returns nil unless a query whose parameters have these values may lock several rows, and can look at them twice.
-// Written has the tables that the code may write meanwhile. Restricted says that the role lacks the Rights that it would ask for otherwise.
-func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted bool) *LateLocks {
+// LateCaller is what LockLate must know of the code and its call.
+type LateCaller struct {
+	// Values are those of the query's parameters, and Written has the tables that the code may write meanwhile.
+	Values  [][]byte
+	Written shardwire.Tables
+	// Restricted says that the role lacks the Rights that it would be asked for otherwise.
+	Restricted bool
+	// Apart says that the query joins across shards, where only a subquery for each table can tell who wrote a row.
+	Apart bool
+}
+
+// LockLate returns nil unless a query may lock several rows, and can look at them twice.
+func (q *Query) LockLate(c LateCaller) *LateLocks {
 	if q.Locking <= 1 {
 		return nil
 	}
@@ -84,7 +94,7 @@ func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted b
 	if rows.GetLockingClause() == nil || rows.WithClause != nil || s.returnsSets(rows.TargetList) {
 		return nil
 	}
-	window, known := windowOf(rows, values)
+	window, known := windowOf(rows, c.Values)
 	if !known || window.Limit == 0 || window == (Window{Limit: 1}) {
 		return nil
 	}
@@ -100,13 +110,13 @@ func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted b
 		if table.Relation == nil || !own && table.Locked {
 			return nil
 		}
-		watch := !restricted && s.mayRewrite(table, written)
+		watch := !c.Restricted && s.mayRewrite(table, c.Written)
 		if watch {
 			watched, l.Singly = append(watched, table), true
 		}
 		claimed := table.Locked && l.Limit != Unlimited
 		needsRight := watch || claimed || own && hidesRowName(table)
-		if needsRight && restricted || own && (s.hasHeirs(table.Relation) || !keys.add(table)) {
+		if needsRight && c.Restricted || own && (s.hasHeirs(table.Relation) || !keys.add(table)) {
 			return nil
 		}
 		if needsRight {
@@ -120,19 +130,26 @@ func (q *Query) LockLate(values [][]byte, written shardwire.Tables, restricted b
 		}
 	}
 	l.Joins = len(a.bound.Tables) > 1
-	if len(keys.searched) == 0 || l.spell(rows, len(values), keys.values(), watched) != nil {
+	if c.Apart {
+		bound, err := s.bind(node)
+		if err != nil {
+			return nil
+		}
+		spellStars(bound.Root)
+	}
+	if len(keys.searched) == 0 || l.spell(rows, c, keys.values(), watched) != nil {
 		return nil
 	}
 	return l
 }
 
-// spell makes the statements from a query with so many parameters, which it changes.
-func (l *LateLocks) spell(rows *pg.SelectStmt, parameters int, keys []*pg.Node, watched []*scope.Source) (err error) {
+// spell makes the statements from a query, which it changes.
+func (l *LateLocks) spell(rows *pg.SelectStmt, c LateCaller, keys []*pg.Node, watched []*scope.Source) (err error) {
 	rows.LimitCount, rows.LimitOffset, rows.LimitOption = nil, nil, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	lock := tree.Clone(rows)
 	blankItems(rows)
 	among := func(value *pg.Node, array int) *pg.Node {
-		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(parameters+array), 0))
+		return tree.Expr("$1 = ANY ($2)", value, pg.MakeParamRefNode(int32(len(c.Values)+array), 0))
 	}
 	listed := func(value *pg.Node) *pg.Node {
 		l.Keys++
@@ -145,8 +162,15 @@ func (l *LateLocks) spell(rows *pg.SelectStmt, parameters int, keys []*pg.Node, 
 	l.Identity = len(keys) - 1
 	unlisted := tree.Expr("NOT $1", among(keys[l.Identity], 1))
 	for _, table := range watched {
-		lock.WhereClause = tree.And(lock.WhereClause, tree.Expr("$1 OR $2", listed(placeOfVersion(table)), isOthersVersion(table)))
-		unlisted = tree.And(unlisted, isOthersVersion(table))
+		var own rowKeys
+		var stands *pg.Node
+		if c.Apart && own.add(table) {
+			stands = tree.Expr("EXISTS (SELECT)")
+			stands.GetSubLink().Subselect = tree.Node(unlessRewritten(table, own.values(), listed))
+		} else {
+			stands = unlessRewritten(table, nil, listed).WhereClause
+		}
+		lock.WhereClause, unlisted = tree.And(lock.WhereClause, stands), tree.And(unlisted, isOthersVersion(table))
 	}
 	if l.Limit != Unlimited {
 		more := tree.Clone(rows)
@@ -181,10 +205,10 @@ func blankItems(s *pg.SelectStmt) {
 	}
 }
 
-// mayRewrite reports whether a table is locked, is among those that are written, and can show that. Each copy of a reference table has its own places.
+// mayRewrite reports whether a table is locked, and is among those that are written.
 func (s source) mayRewrite(table *scope.Source, written shardwire.Tables) bool {
 	r := table.Relation
-	return table.Locked && r != nil && r.Kind != catalog.Reference && written.Meets(s.catalog.Roots(r.OID))
+	return table.Locked && r != nil && written.Meets(s.catalog.Roots(r.OID))
 }
 
 func placeOfVersion(table *scope.Source) *pg.Node {

@@ -62,7 +62,19 @@ func shardOfRow(table *scope.Source) *pg.Node {
 	return tree.Expr("sluice.shard_of(" + table.Key().Type.Hashable(sqltext.Quote(table.Name)+"."+sqltext.Quote(table.NameOf(table.Key()))) + ")")
 }
 
-// placesBesideKeys returns the uses that LockLate makes of ctid, which tell apart only the versions of one row.
+// onlySpellsPlaces reports whether a table's system columns serve only to list its rows' places for a later look.
+func onlySpellsPlaces(bound *scope.Statement, table *scope.Source) bool {
+	beside := placesBesideKeys(bound.Root.Node())
+	for ref, c := range bound.Columns {
+		if c.Source == table && c.Definition == nil && !beside[ref] {
+			return false
+		}
+	}
+	isNatural := func(n *pg.Node) bool { return n.GetJoinExpr().GetIsNatural() }
+	return slices.Equal(table.System, []string{"ctid"}) && bound.Root.Select != nil && !hasStar(bound.Root.Select) && !tree.Any(bound.Root.Node(), isNatural)
+}
+
+// placesBesideKeys returns the uses that LockLate and Recheck make of ctid, which tell apart only the versions of one row.
 func placesBesideKeys(statement *pg.Node) map[*pg.ColumnRef]bool {
 	refs := map[*pg.ColumnRef]bool{}
 	tree.Walk(statement, func(n *pg.Node) bool {
@@ -70,6 +82,9 @@ func placesBesideKeys(statement *pg.Node) map[*pg.ColumnRef]bool {
 			for _, arg := range n.GetFuncCall().Args {
 				refs[arg.GetColumnRef()] = true
 			}
+		}
+		if compared := n.GetAExpr(); isOwnCall(compared.GetRexpr().GetTypeCast().GetArg(), "spell") {
+			refs[compared.Lexpr.GetColumnRef()] = true
 		}
 		return true
 	})

@@ -72,3 +72,46 @@ ordered: SELECT * FROM sweep('SELECT id, id + 1, -id AS account FROM bills ORDER
 ordered: SELECT * FROM sweep('SELECT id, id + 1, -id FROM bills ORDER BY 3 LIMIT 3 FOR UPDATE', 'SELECT $1')
 ordered: SELECT * FROM sweep('SELECT *, -id FROM bills ORDER BY 4 LIMIT 3 FOR UPDATE', 'SELECT $1')
 ordered: SELECT * FROM sweep('SELECT id, id + 1 FROM bills ORDER BY id LIMIT 3 FOR UPDATE', 'UPDATE bills SET paid = true WHERE id / 90 = $1 / 90')
+
+-- A row is found again behind views and subqueries, without a key, among heirs, in a reference table, and in a join across shards.
+CREATE VIEW open_bills AS SELECT account, id, paid, now() > '2000-01-01' AS late FROM bills WHERE id < 12
+CREATE VIEW remarked AS SELECT b.*, remark FROM open_bills b JOIN remarks ON bill = id
+CREATE VIEW sorted_bills AS SELECT * FROM bills WHERE id < 12 ORDER BY id
+CREATE VIEW all_remarks AS TABLE remarks
+CREATE TABLE slips (id int, account int, paid boolean)
+CREATE TABLE named (name text COLLATE "en-x-icu" PRIMARY KEY, id int, account int, paid boolean)
+CREATE TABLE rates (id int PRIMARY KEY, account int, paid boolean)
+CREATE TABLE parts (id int, account int, paid boolean) PARTITION BY LIST ((id % 2))
+CREATE TABLE even PARTITION OF parts FOR VALUES IN (0)
+CREATE TABLE odd PARTITION OF parts DEFAULT
+CREATE TABLE elder (id int PRIMARY KEY, account int, paid boolean)
+CREATE TABLE heir () INHERITS (elder)
+sluice: SELECT create_distributed_table('slips', 'account'), create_distributed_table('named', 'name'), create_reference_table('rates'), create_distributed_table('parts', 'account')
+INSERT INTO slips SELECT g, nullif(g / 2, 3) FROM generate_series(1, 12) g
+INSERT INTO named SELECT g, g, g / 2 FROM generate_series(1, 12) g
+INSERT INTO rates SELECT g, g / 2 FROM generate_series(1, 12) g
+INSERT INTO parts SELECT g, g / 4 FROM generate_series(1, 12) g
+INSERT INTO elder SELECT g, g / 2 FROM generate_series(1, 6) g
+INSERT INTO heir SELECT g, g / 2 FROM generate_series(7, 12) g
+CREATE FUNCTION visits(query text, target text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE c refcursor; r record; seen text; BEGIN OPEN c FOR EXECUTE query;
+ LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; seen := concat(seen, to_jsonb(r) - 'paid');
+ EXECUTE format('UPDATE %I SET paid = true WHERE id IN ($1, $1 + 2)', target) USING r.id; END LOOP; RETURN seen; END $$
+CREATE TABLE cursors (query text, target text)
+INSERT INTO cursors VALUES ('SELECT * FROM open_bills ORDER BY id FOR UPDATE', 'bills'), ('SELECT v.*, 1 AS one FROM remarked v ORDER BY 2 FOR NO KEY UPDATE OF v', 'bills'),
+ ('TABLE sorted_bills FOR UPDATE', 'bills'), ('SELECT * FROM sorted_bills ORDER BY id DESC FOR UPDATE', 'bills'),
+ ('SELECT * FROM (SELECT id, account FROM bills WHERE id < 12) b LEFT JOIN all_remarks ON bill = id ORDER BY id FOR SHARE OF b', 'bills'),
+ ('SELECT * FROM open_bills ORDER BY id FOR KEY SHARE', 'bills'),
+ ('SELECT * FROM slips ORDER BY id FOR UPDATE', 'slips'), ('SELECT * FROM named ORDER BY id FOR UPDATE', 'named'), ('SELECT * FROM rates ORDER BY id FOR UPDATE', 'rates'),
+ ('SELECT * FROM parts ORDER BY id FOR UPDATE', 'parts'), ('SELECT * FROM elder ORDER BY id FOR UPDATE', 'elder'),
+ ('SELECT b.id, r.bill FROM bills b JOIN remarks r ON r.bill = b.id + 20 WHERE b.id < 12 ORDER BY 1 FOR UPDATE', 'bills'),
+ ('SELECT * FROM bills b JOIN remarks r ON r.bill = b.id + 20 WHERE b.id < 12 ORDER BY 1 FOR UPDATE OF b', 'bills'),
+ ('SELECT b.id, n.name FROM bills b JOIN named n USING (id) ORDER BY 1 FOR UPDATE', 'named'),
+ ('SELECT s.* FROM bills b JOIN slips s USING (id) ORDER BY 1 FOR UPDATE', 'slips'),
+ ('SELECT b.id, r.account FROM bills b JOIN rates r USING (id) ORDER BY 1 FOR UPDATE', 'rates')
+CREATE FUNCTION all_visits() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE c record; BEGIN
+ FOR c IN TABLE cursors LOOP RETURN NEXT c.query || visits(c.query, c.target); END LOOP; END $$
+SELECT all_visits()
+BEGIN ISOLATION LEVEL READ COMMITTED
+SELECT all_visits()
+SELECT all_visits()
+COMMIT
