@@ -390,16 +390,20 @@ func (f *Function) restart(underived *Function) {
 type Cues struct{ Before, After, Turn, Statement Write }
 
 // CallsRowByRow reports whether any of these tables has a trigger that calls, and that must fire in the order of its rows.
-func (c *Catalog) CallsRowByRow(tables []uint32) bool {
-	return c.anyTrigger(tables, func(t Trigger) bool {
-		f := c.functionByOID[t.Function]
-		return f != nil && f.Calls && t.Row && !t.Deferrable
-	})
+func (c *Catalog) CallsRowByRow(tables []uint32) bool { return c.anyTrigger(tables, c.callsInOrder) }
+
+// callsInOrder leaves out a deferrable trigger that only checks. Its order could show only in which error comes first.
+func (c *Catalog) callsInOrder(t Trigger) bool {
+	f := c.functionByOID[t.Function]
+	return f != nil && f.Calls && t.Row && (!t.Deferrable || f.Writes || f.Draws || f.Stores || f.Notices)
 }
 
-// FiresBeforeInsert reports whether any of them has such a trigger, which may call or skip its row.
-func (c *Catalog) FiresBeforeInsert(tables []uint32) bool {
-	return c.anyTrigger(tables, func(t Trigger) bool { return t.Before && t.On&Insert != 0 })
+// WritesInTurn reports whether any of them has a trigger that could tell in which order an insert's rows are written.
+// One that fires before its row may call, or skip that. A deferrable one is queued as its row is written.
+func (c *Catalog) WritesInTurn(tables []uint32) bool {
+	return c.anyTrigger(tables, func(t Trigger) bool {
+		return t.On&Insert != 0 && (t.Before || t.Deferrable && (c.callsInOrder(t) || c.notifiesForRows(t)))
+	})
 }
 
 func (c *Catalog) anyTrigger(tables []uint32, test func(Trigger) bool) bool {
@@ -434,6 +438,9 @@ func (c *Catalog) partitionCues(r *Relation) Cues {
 
 func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
+		if r.Kind == Distributed && !r.Partitioned && c.Shards > 1 && c.notifiesForRows(t) {
+			cues.Before, cues.After = cues.Before|Insert, cues.After|Insert
+		}
 		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || r.asksToAct(t) || !r.Spread() && !r.actsBefore(t) || r.Partitioned {
 			continue
 		}

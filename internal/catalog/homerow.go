@@ -79,6 +79,6 @@ func (c *Catalog) needsHome(function uint32) bool {
 func (c *Catalog) CallsAtHome(tables []uint32) bool {
 	return c.anyTrigger(tables, func(t Trigger) bool {
 		f := c.functionByOID[t.Function]
-		return f != nil && f.Calls && t.Row && !t.Deferrable && (f.atHome == "" || c.TemporaryAmong(f.awaited) != "")
+		return c.callsInOrder(t) && (f.atHome == "" || c.TemporaryAmong(f.awaited) != "")
 	})
 }

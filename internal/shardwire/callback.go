@@ -103,7 +103,7 @@ type Callback struct {
 	Call
 	// Firing comes with CueStatement. With an empty Call it tells of a trigger that fires on this shard alone.
 	Firing *Firing `json:",omitempty"`
-	// Batch, for CueDeferred, is the Times.Batch in which the trigger was queued.
+	// Batch, for CueDeferred, tells when the trigger was queued; see pg_sluice.turn_of.
 	Batch int64 `json:",omitempty"`
 	// Row, for CueBefore, is how many of an insert's rows came before this one. Queued counts those that have queued AFTER triggers.
 	Row, Queued int `json:",omitempty"`

@@ -62,15 +62,6 @@ func (s session) keyOn(shard int) int {
 const loggedRows = `CREATE TABLE items (k int, n int); CREATE TABLE log (place serial, k int);
 	CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log (k) VALUES (NEW.k); RETURN NULL; END$$;`
 
-const loggedOrder = "SELECT array_agg(k ORDER BY place) FROM log"
-
-func TestOneStatementsDeferredTriggers(t *testing.T) {
-	s := begin(t, loggedRows+"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
-	const inOrder = "{1,2,3,4,5,6,7,8}"
-	got := s.spread("INSERT INTO items VALUES (1), (2), (3), (4), (5), (6), (7), (8); SET CONSTRAINTS ALL IMMEDIATE; "+loggedOrder, inOrder, "items")
-	testcluster.KnownBug(t, "deferred-triggers-go-by-shard", len(got) == len(inOrder) && got != inOrder)
-}
-
 func TestARowThatCodeNeverFetches(t *testing.T) {
 	s := begin(t, `CREATE TABLE items (k int); INSERT INTO items VALUES (1), (2), (3);
 		CREATE FUNCTION first() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int;

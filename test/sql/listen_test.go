@@ -99,22 +99,58 @@ func TestATransactionsNotificationsComeInTheOrderOfItsStatements(t *testing.T) {
 	}
 }
 
-func TestOneStatementNotifiesFromSeveralShards(t *testing.T) {
+const criers = `CREATE TABLE criers (k int PRIMARY KEY); SELECT create_distributed_table('criers', 'k');
+	CREATE FUNCTION cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		PERFORM pg_notify('cries', NEW.k::text), pg_notify('cries', '"' || NEW.k || ',''\'); RETURN NEW; END $$;
+	CREATE FUNCTION try_to_cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		BEGIN PERFORM pg_notify('cries', 'undone'); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+		PERFORM pg_notify('cries', NEW.k::text), pg_notify('cries', '"' || NEW.k || ',''\'); RETURN NEW; END $$`
+
+func cries(from, to, step int) (payloads string) {
+	for k := from; k <= to; k += step {
+		payloads += fmt.Sprintf(`%d "%[1]d,'\ `, k)
+	}
+	return payloads
+}
+
+func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 	c, listener := connect(t), connect(t)
-	c.RunEach("CREATE TABLE criers (k int)", "SELECT create_distributed_table('criers', 'k')",
-		"CREATE FUNCTION cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('cries', NEW.k::text); RETURN NEW; END $$",
-		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()")
-	defer c.Run("DROP TABLE criers; DROP FUNCTION cry")
+	c.Run("%s", criers)
+	defer c.Run("DROP TABLE criers; DROP FUNCTION cry, try_to_cry")
 	listener.Run("LISTEN cries")
-	const rows = 30
-	c.Run("INSERT INTO criers SELECT generate_series(1, %d)", rows)
+	for _, trigger := range []string{
+		"TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",
+		"TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION try_to_cry()",
+		"CONSTRAINT TRIGGER cry AFTER INSERT ON criers INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cry()",
+		"TRIGGER cry BEFORE INSERT ON criers FOR EACH ROW WHEN (NEW.k <> 0) EXECUTE FUNCTION cry()",
+	} {
+		t.Log(trigger)
+		c.RunEach("TRUNCATE criers", "CREATE "+trigger, "INSERT INTO criers VALUES (1), (3), (5), (7), (9), (11)")
+		listener.hears(cries(1, 11, 2))
+		c.Run("NOTIFY cries, 'first'; INSERT INTO criers SELECT generate_series(20, 40); NOTIFY cries, 'last'")
+		listener.hears("first " + cries(20, 40, 1) + "last")
+		c.Run("DO $$ BEGIN INSERT INTO criers SELECT generate_series(50, 70); END $$")
+		listener.hears(cries(50, 70, 1))
+		c.Run("INSERT INTO criers SELECT generate_series(1, 12) ON CONFLICT DO NOTHING")
+		listener.hears(cries(2, 12, 2))
+		c.Run("DROP TRIGGER cry ON criers")
+	}
+}
+
+func TestACopyNotifiesFromSeveralShards(t *testing.T) {
+	c, listener := connect(t), connect(t)
+	c.Run("%s; CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()", criers)
+	defer c.Run("DROP TABLE criers; DROP FUNCTION cry, try_to_cry")
+	listener.Run("LISTEN cries")
+	_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n2\n3\n4\n5\n6\n7\n8\n"), "COPY criers FROM STDIN")
+	testcluster.Check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	disordered := false
-	for k := 1; k <= rows; k++ {
+	for payload := range strings.FieldsSeq(cries(1, 8, 1)) {
 		n, err := listener.WaitForNotification(ctx)
 		testcluster.Check(t, err)
-		disordered = disordered || n.Payload != strconv.Itoa(k)
+		disordered = disordered || n.Payload != payload
 	}
 	testcluster.KnownBug(t, "notifications-follow-clocks", disordered)
 }

@@ -246,7 +246,8 @@ DECLARE
 BEGIN
   RETURN jsonb_build_object(
     'Cues', (SELECT jsonb_object_agg(CASE WHEN tgtype & 1 = 0 THEN 'Statement' WHEN tgtype & 2 = 2 THEN 'Before' WHEN tgnargs = 0 THEN 'After' ELSE 'Turn' END,
-        tgtype & 60 | CASE WHEN tgtype & 1 = 1 AND tgnargs > 0 AND EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target)) THEN 1 ELSE 0 END) -- no catalog wants that bit
+        tgtype & 60 | CASE WHEN tgtype & 1 = 1 AND tgnargs > 0 AND (EXISTS (SELECT FROM pg_sluice.lacking_turn_triggers(target))
+          OR EXISTS (SELECT FROM pg_sluice.lacking_run_triggers(target))) THEN 1 ELSE 0 END) -- no catalog wants that bit
       FROM pg_trigger WHERE tgrelid = target AND tgfoid IN ('pg_sluice.cue'::regproc, 'pg_sluice.bracket'::regproc)
         AND (tgtype & 2 = 2 OR tgqual IS NOT NULL)), -- 0.4.0's had no condition
     'Triggers', pg_sluice.list_triggers(target, '{}'), 'Awake', CASE WHEN suspended <> '{}' THEN pg_sluice.list_triggers(target, suspended) END,

@@ -12,6 +12,9 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = 'payload string too long';
   ELSIF sluice.told(3) IS NULL OR sluice.backend_setting('transaction_read_only', false)::boolean THEN
     PERFORM sluice.refuse('a notification cannot be sent from here', 'Send it from a statement, function or trigger, in a transaction that may write.');
+  ELSIF (pg_sluice.state())[13] > 0 THEN -- the gateway sends it, in the order of the statement's rows
+    PERFORM pg_sluice.post(ROW(sluice.actor(), 'SELECT pg_catalog.pg_notify($1, $2)', 0, '{25, 25}'::oid[], NULL, '{}'::text[])::text, ROW($1, $2)::text);
+    RETURN;
   END IF;
   -- The column sent only gives the order within the transaction, so it comes from no clock: an hour for each batch, and then the count.
   INSERT INTO sluice.notifications

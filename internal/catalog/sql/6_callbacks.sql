@@ -16,7 +16,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.pg_trigger_depth() RETURNS integer LANGUAG
 --   2     the number of its last call that still stands
 --   3     the rank of the outermost block with a handler that it has entered since, or zero
 --   4     the depth of triggers at its start
---   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all; for deferred ones, 5 is the last batch that may
+--   5, 6  how many rows may pass before it needs a cue for its BEFORE and its AFTER triggers, or -1 for all; for deferred ones, 5 is the last turn that may
 --   7     1 once it has come to its AFTER triggers
 --   8     1 while it must wait for its turn before it enters a function that may call
 --   9     the value that max_parallel_workers_per_gather had before it
@@ -658,7 +658,7 @@ BEGIN
   END LOOP;
   UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc;
   UPDATE pg_trigger SET tgisinternal = true, tgenabled = 'A' WHERE tgrelid = target AND tgfoid = 'pg_sluice.bracket'::regproc;
-  PERFORM pg_sluice.make_turn_triggers();
+  PERFORM pg_sluice.make_run_triggers(target), pg_sluice.make_turn_triggers();
   -- This makes backends read the table's triggers again, and shard 0 describe it.
   UPDATE pg_class SET relname = relname WHERE oid = target;
 END $$;

@@ -2,13 +2,16 @@
 -- Each batch queues a turn ahead of its own events: a row of sluice.turns, whose trigger waits for the gateway. That table has
 -- such a trigger for each constraint concerned, and as part of it. So SET CONSTRAINTS fires the turns with whatever it names.
 
+-- Turns are taken in the order of these numbers: that of the statement's batch, and then that in which a run of its rows was written.
+CREATE FUNCTION pg_sluice.turn_of(statement text, run text) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN (statement::bigint << 31) + run::bigint;
+
 -- The condition of a table's hidden trigger, which PostgreSQL evaluates as each row is written. A role that forges the setting changes only the order.
 CREATE FUNCTION pg_sluice.queue_turn() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   batch CONSTANT text := coalesce(sluice.told(7), '1');
 BEGIN
   IF batch IS DISTINCT FROM sluice.backend_setting('sluice.last_turn', true) THEN
-    PERFORM pg_sluice.add_turn(batch::bigint);
+    PERFORM pg_sluice.add_turn(pg_sluice.turn_of(batch, '0'));
     PERFORM set_config('sluice.last_turn', batch, true);
   END IF;
   RETURN false;
@@ -22,12 +25,30 @@ BEGIN
   DELETE FROM sluice.turns WHERE ctid = place;
 END $$;
 
+-- Waits, if the deferred triggers are being fired in turns.
+CREATE FUNCTION pg_sluice.await_deferred(turn bigint) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  state bigint[] := pg_sluice.state();
+  reply jsonb;
+BEGIN
+  IF state[1] = 0 AND (state[7] = 0 OR turn > nullif(state[5], -1)) AND sluice.backend_trigger_depth() = state[4] + 1
+    AND sluice.backend_query() ~* '^([[:space:]]|/[*]([^*]|[*]+[^*/])*[*]+/|--[^\n]*\n)*(SET\M|SELECT FROM sluice[.]fire_triggers[(][)]$)'
+  THEN
+    state[7] := 1;
+    IF turn > nullif(state[5], -1) THEN
+      reply := pg_sluice.await(state, json_build_object('Cue', 'DEFERRED', 'Batch', turn));
+      state := pg_sluice.state();
+      state[5] := reply -> 'Passes';
+    END IF;
+    RETURN pg_sluice.set_state(state);
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- A row without a batch only asks which constraints are immediate.
 CREATE FUNCTION pg_sluice.take_turn() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  state bigint[] := pg_sluice.state();
   keys CONSTANT oid[] := nullif(sluice.backend_setting('sluice.keys_in_turn', true), '');
-  reply jsonb;
   unused text := set_config('sluice.last_turn', '', true);
 BEGIN
   -- PostgreSQL has chosen all that it will fire, so what the triggers queue now comes after that, as at a commit.
@@ -36,18 +57,67 @@ BEGIN
   END IF;
   IF NEW.batch IS NULL THEN
     unused := set_config('sluice.immediate', concat(sluice.backend_setting('sluice.immediate', true), tg_name, ','), true);
-  ELSIF state[1] = 0 AND (state[7] = 0 OR NEW.batch > nullif(state[5], -1)) AND sluice.backend_trigger_depth() = state[4] + 1
-    AND sluice.backend_query() ~* '^([[:space:]]|/[*]([^*]|[*]+[^*/])*[*]+/|--[^\n]*\n)*(SET\M|SELECT FROM sluice[.]fire_triggers[(][)]$)'
-  THEN
-    state[7] := 1;
-    IF NEW.batch > nullif(state[5], -1) THEN
-      reply := pg_sluice.await(state, json_build_object('Cue', 'DEFERRED', 'Batch', NEW.batch));
-      state := pg_sluice.state();
-      state[5] := reply -> 'Passes';
-    END IF;
-    unused := pg_sluice.set_state(state);
+  ELSE
+    unused := pg_sluice.await_deferred(NEW.batch);
   END IF;
   RETURN NULL;
+END $$;
+
+-- All turns that an insert queues on sluice.turns come before its first event. So where its shards take turns at writing, the first row
+-- of each run queues one on its own table. That has a hidden trigger for each deferrable one of the user's, with this as its condition.
+CREATE FUNCTION pg_sluice.note_run(trigger oid, place tid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  state CONSTANT bigint[] := pg_sluice.state();
+  batch CONSTANT text := sluice.told(7);
+  -- The batch, and the triggers that have their turn in it.
+  noted bigint[] := nullif(sluice.backend_setting('sluice.last_run', true), '');
+BEGIN
+  IF (state[10] > 0 AND state[13] = 0 AND sluice.backend_trigger_depth() = state[4] AND sluice.told(10) IS NOT NULL) IS NOT TRUE THEN
+    RETURN false;
+  ELSIF (noted[1] = batch::bigint) IS NOT TRUE THEN
+    noted := ARRAY[batch::bigint];
+  END IF;
+  IF trigger::bigint = ANY (noted[2:]) OR pg_sluice.is_amid_code() THEN
+    RETURN false;
+  END IF;
+  INSERT INTO sluice.runs VALUES (trigger, place, pg_sluice.turn_of(sluice.told(10), batch));
+  -- This stands in for queue_turn, whose later turn would keep the shard's earlier runs waiting.
+  PERFORM pg_sluice.add_turn(pg_sluice.turn_of(sluice.told(10), '0'));
+  PERFORM set_config('sluice.last_turn', batch, true), set_config('sluice.last_run', (noted || trigger::bigint)::text, true);
+  RETURN true;
+END $$;
+
+CREATE FUNCTION pg_sluice.take_run() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+  SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  noted bigint;
+BEGIN
+  DELETE FROM sluice.runs WHERE trigger = tg_argv[0]::oid AND place = NEW.ctid RETURNING turn INTO noted;
+  PERFORM pg_sluice.await_deferred(noted) WHERE FOUND;
+  RETURN NULL;
+END $$;
+
+-- The users' deferrable triggers for a table's new rows that have no such hidden one, if its inserts may take turns.
+CREATE FUNCTION pg_sluice.lacking_run_triggers(target oid) RETURNS SETOF pg_trigger LANGUAGE sql STABLE AS $$
+  SELECT * FROM pg_trigger own WHERE tgrelid = target AND tgdeferrable AND NOT tgisinternal AND tgtype & 4 = 4
+    AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgfoid = 'pg_sluice.cue'::regproc AND tgtype & 7 = 7)
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = own.tgconstraint AND tgfoid = 'pg_sluice.take_run'::regproc);
+$$;
+
+-- Each goes only with the user's own, since it may have events pending.
+CREATE FUNCTION pg_sluice.make_run_triggers(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  own pg_trigger;
+  name name;
+  made oid;
+BEGIN
+  FOR own IN SELECT * FROM pg_sluice.lacking_run_triggers(target) LOOP
+    name := ' Cue_sluice_RUN_' || own.oid;
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (pg_sluice.note_run(%L, NEW.ctid)) EXECUTE FUNCTION pg_sluice.take_run(%3$L)', name, target, own.oid);
+    UPDATE pg_trigger SET (tgisinternal, tgconstraint, tgdeferrable, tginitdeferred) = (true, own.tgconstraint, true, own.tginitdeferred)
+    WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
+    INSERT INTO pg_depend VALUES ('pg_trigger'::regclass, made, 0, 'pg_trigger'::regclass, own.oid, 0, 'a');
+  END LOOP;
 END $$;
 
 DO $$

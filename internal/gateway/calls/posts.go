@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -98,7 +99,7 @@ func (b *Batch) All(cat *catalog.Catalog, sql string) (*shardwire.Call, error) {
 	return &call, err
 }
 
-// fromPosts returns an INSERT of one row, with that row computed for each of some FROM item's.
+// fromPosts returns an INSERT of one row, or the SELECT that pg_notify posts, with that row computed for each of some FROM item's.
 func fromPosts(sql string, from *pg.Node) (string, error) {
 	statements, err := sqltext.Parse(sql)
 	if err != nil {
@@ -106,7 +107,7 @@ func fromPosts(sql string, from *pg.Node) (string, error) {
 	}
 	var source *pg.SelectStmt
 	if len(statements) == 1 {
-		source = statements[0].Stmt.GetInsertStmt().GetSelectStmt().GetSelectStmt()
+		source = cmp.Or(statements[0].Stmt.GetInsertStmt().GetSelectStmt(), statements[0].Stmt).GetSelectStmt()
 	}
 	if source == nil || len(source.ValuesLists) > 1 {
 		return "", sqlerr.New(sqlerr.CodeInternal, "code has posted a statement that is no insert of one row")

@@ -153,7 +153,7 @@ func (c *calling) takeTurns(order *calls.Order) error {
 
 // watchesRows reports whether an insert's shards must take turns at writing its rows, and not only at their AFTER triggers.
 func (r *Run) watchesRows() bool {
-	return len(r.jobs) > 0 && (r.jobs[0].statement.Plan.SkipsRows() || r.env.Catalog.FiresBeforeInsert(r.jobs[0].statement.Plan.Reached()))
+	return len(r.jobs) > 0 && (r.jobs[0].statement.Plan.SkipsRows() || r.env.Catalog.WritesInTurn(r.jobs[0].statement.Plan.Reached()))
 }
 
 // advance takes a part from where it has stopped to its next stop.

@@ -101,7 +101,7 @@ func (x *Executor) fireDeferred(env *Env, due deferrals, keepKeys bool) (err err
 		s.Access.Refers = env.Catalog.Tables(env.Catalog.DeferredParents(), catalog.Refers)
 	}
 	r := &Run{x: x, session: env, env: *env}
-	r.allowCalls(q.TriggersCall || q.Calls && due.needTurns(shards))
+	r.allowCalls(q.TriggersCall || q.Calls && (due.needTurns(shards) || len(shards) > 1 && env.Catalog.DefersNotifications()))
 	r.keyWrites = r.newKeyWrites()
 	if r.keyWrites.shards = shards; q.AsksTime {
 		r.times, r.keyWrites.acting = env.Times(true), true

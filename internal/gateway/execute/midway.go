@@ -147,10 +147,12 @@ func (r *Run) writesRows() bool {
 
 // rowOrder returns the shard of each row, unless the shards may as well fire their triggers one after another.
 func (r *Run) rowOrder() []int {
-	if len(r.jobs) == 0 || !r.env.Catalog.CallsRowByRow(r.jobs[0].statement.Plan.Reached()) {
+	if len(r.jobs) == 0 {
 		return nil
 	}
-	if r.keyWrites != nil && r.keyWrites.misplaced == nil && !r.env.Catalog.CallsAtHome(r.jobs[0].statement.Plan.Reached()) {
+	cat, reached := r.env.Catalog, r.jobs[0].statement.Plan.Reached()
+	atHome := r.keyWrites != nil && r.keyWrites.misplaced == nil
+	if !cat.NotifiesRowByRow(reached) && (!cat.CallsRowByRow(reached) || atHome && !cat.CallsAtHome(reached)) {
 		return nil
 	}
 	return r.owners

@@ -149,13 +149,14 @@ func (s source) query(node *pg.Node) (*Query, error) {
 	q := &Query{Describe: s.sql, Command: command(node), Effect: a.effect, Modifies: a.modifies, Stores: a.reach.Stores, Notifies: a.reach.Notifies, Relations: a.relations()}
 	q.spread.source, q.NeedsLiterals = s, slices.ContainsFunc(a.bound.Tables, s.storesLiterals)
 	q.Locks, q.AsksTime, q.Reached, q.Unsettled = a.locks(), a.asksTime, a.reached(q.Relations), a.unsettled()
+	q.posts = a.orderNotifications(q.Reached)
 	q.Access, q.Row = a.access()
 	q.ChangesGlobalKeys, q.Calls, q.CallsSteadily = a.leavesChecks(), a.reach.Calls, a.reach.CallsSteadily
 	if a.reach.Code {
 		t := a.traits(node)
 		q.readsByKey = t.keyed != nil && !t.effects.Stores && !t.effects.WritesRows(t.footprint)
 	}
-	q.Called, q.CodeWrites, q.posts = a.calledTables(), a.writtenWithCalls(), a.catalog.Posts(a.reach.Effects, a.reach.footprint)
+	q.Called, q.CodeWrites = a.calledTables(), a.writtenWithCalls()
 	q.Access.Named, q.Seized, q.Freed = a.namedKeys()
 	q.Parents, q.Advisory = a.namedParents(), a.transactionLock()
 	q.Rereads, q.StoresEarly, q.Unread = a.reach.Rereads && a.effect == shardwire.Reads, a.reach.StoresEarly, a.reach.Unread

@@ -58,7 +58,7 @@ func readSite(text string) (_ site, ok bool) {
 	if !ok {
 		return site{}, false
 	}
-	call := shardwire.Call{Role: string(fields[0]), Want: "nothing", InTrigger: true}
+	call := shardwire.Call{Role: string(fields[0]), Want: "count", InTrigger: true}
 	var declarations, settings []pgtype.Text
 	types := pgtype.NewMap()
 	for i, target := range []any{&call.Triggers, &call.Types, &declarations, &settings} {

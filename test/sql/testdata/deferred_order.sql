@@ -113,4 +113,52 @@ error: INSERT INTO seats VALUES (5, 3)
 
 -- DDL finds no pending events that PostgreSQL would not have.
 UPDATE orders SET noted = false; ALTER TABLE orders ADD COLUMN more int
+
+-- The triggers that one insert defers fire in the order of its rows, whichever of those are skipped, and whichever triggers are named.
+CREATE TABLE entries (k int PRIMARY KEY, noted boolean DEFAULT true) PARTITION BY LIST (k)
+CREATE TABLE few_entries PARTITION OF entries FOR VALUES IN (2, 3, 5, 7, 11, 13)
+CREATE TABLE other_entries PARTITION OF entries DEFAULT
+CREATE TABLE journal (place serial, line text)
+sluice: SELECT create_distributed_table('entries', 'k')
+CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO journal (line) VALUES (tg_name || NEW.k); RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER a AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.noted) EXECUTE FUNCTION enter()
+CREATE CONSTRAINT TRIGGER b AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION enter()
+CREATE VIEW entered AS SELECT string_agg(line, ' ' ORDER BY place) FROM journal
+INSERT INTO entries VALUES (8), (1), (7), (2), (6), (3)
+TABLE entered
+INSERT INTO entries SELECT g, g % 3 > 0 FROM generate_series(20, 1, -1) g ON CONFLICT DO NOTHING
+TABLE entered
+TRUNCATE entries, journal
+BEGIN
+INSERT INTO entries SELECT generate_series(1, 9)
+SAVEPOINT a
+INSERT INTO entries SELECT generate_series(50, 59)
+SET CONSTRAINTS b IMMEDIATE
+TABLE entered
+ROLLBACK TO a
+INSERT INTO entries VALUES (30)
+DO $$ BEGIN INSERT INTO entries SELECT generate_series(29, 21, -1); END $$
+DELETE FROM entries WHERE k = 4
+SET CONSTRAINTS a IMMEDIATE
+INSERT INTO entries SELECT generate_series(10, 19)
+TABLE entered
+COMMIT
+TABLE entered
+TRUNCATE entries, journal
+-- What an immediate trigger defers comes after all of them.
+CREATE TABLE echoes (k int)
+sluice: SELECT create_distributed_table('echoes', 'k')
+CREATE CONSTRAINT TRIGGER echo AFTER INSERT ON echoes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION enter()
+CREATE FUNCTION echo() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO echoes VALUES (NEW.k + 1); RETURN NULL; END'
+CREATE TRIGGER c AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION echo()
+DROP TRIGGER a ON entries
+INSERT INTO entries SELECT generate_series(1, 9)
+TABLE entered
+TRUNCATE entries, journal
+-- The triggers that are pending outlast a change of the table's others.
+BEGIN
+INSERT INTO entries SELECT generate_series(1, 9)
+DROP TRIGGER c ON entries
+COMMIT
+TABLE entered
 DROP SCHEMA deferred_order CASCADE
