@@ -71,7 +71,7 @@ func (c *Catalog) PaceBlock(body string) string {
 	return body
 }
 
-// seesFetching is seesQueryRun for a loop, and counts row locks and sequences too.
+// seesFetching is seesQueryRun for a loop, and counts row locks and any draw too.
 func (c *Catalog) seesFetching(f *Function, query *routine.Site, body []routine.Site) bool {
 	return c.seesQueryRun(f, query, body) || query.Code.LocksRows && (query.Leaves || c.rewritesRows(f, query, body)) || c.usage(query.Code, f, nil).Draws
 }
@@ -90,12 +90,12 @@ func (c *Catalog) seesQueryRun(f *Function, query *routine.Site, between []routi
 	const writes = Writes | CallWrites
 	u := c.usage(query.Code, f, nil)
 	acts := u.AnyTable || u.Stores || c.Tables(c.withoutSequences(u.SetOff), writes) != ""
-	if acts && (query.Opens || query.Leaves) {
+	if (acts || u.Draws) && (query.Opens || query.Leaves) {
 		return true
 	}
 	for _, site := range between {
 		other := c.usage(site.Code, f, nil)
-		if other.AnyTable && (acts || c.UsesTables(u.SetOff)) || u.AnyTable && c.UsesTables(other.Footprint) {
+		if u.Draws && (other.Draws || other.Recalls) || other.AnyTable && (acts || c.UsesTables(u.SetOff)) || u.AnyTable && c.UsesTables(other.Footprint) {
 			return true
 		}
 		for oid, touch := range u.SetOff {

@@ -63,7 +63,10 @@ func (l *Layout) Bind(site int, runsToEnd bool, resolve Resolver) (Bound, bool) 
 		fields := n.GetColumnRef().GetFields()
 		m := meaning(n)
 		switch both := m == Column && len(fields) == 1 || m == ColumnAndField; {
-		case fields == nil, m == NoColumn, m == MaybeColumn && !l.code.ColumnsWin, both && l.code.VariablesWin:
+		case fields == nil, m == NoColumn, (both || m == MaybeColumn) && l.code.VariablesWin:
+			b.replace(n)
+		case m == MaybeColumn && !l.code.ColumnsWin:
+			b.doubtful[n] = doubtfulName(nameOf(fields).Name)
 			b.replace(n)
 		case m == ByPath:
 			if !l.code.VariablesWin {
@@ -134,8 +137,8 @@ type binder struct {
 	asJSON map[*pg.Node]*pg.Node
 	// inResults has all that lies in a select list or RETURNING.
 	inResults map[*pg.Node]bool
-	// open has the marks of the names that are ByPath.
-	open map[*pg.Node]string
+	// open has the marks of the names that are ByPath, and doubtful of those that are MaybeColumn.
+	open, doubtful map[*pg.Node]string
 	// asTable has what is cast to regclass. InTrigger says that TG_RELID is PL/pgSQL's own.
 	asTable   map[*pg.Node]bool
 	inTrigger bool
@@ -151,7 +154,7 @@ type binder struct {
 func newBinder(s *Site, statement *pg.Node) *binder {
 	b := &binder{sql: s.sql, listed: map[*pg.Node]bool{}, inResults: inResults(statement), asJSON: map[*pg.Node]*pg.Node{}}
 	b.words, _ = Words(s.sql)
-	b.open = map[*pg.Node]string{}
+	b.open, b.doubtful = map[*pg.Node]string{}, map[*pg.Node]string{}
 	b.labels, b.asTable = labelsOf(statement, b.words), map[*pg.Node]bool{}
 	walk(statement.ProtoReflect(), func(m proto.Message) {
 		n, ok := m.(*pg.Node)
@@ -255,7 +258,7 @@ func (b *binder) replace(n *pg.Node) {
 	if slices.ContainsFunc(b.edits, func(e edit) bool { return e.start == start }) { // SET (a, b) = ... has its source once for each
 		return
 	}
-	mark := b.open[n]
+	mark := b.open[n] + b.doubtful[n]
 	if b.inTrigger && len(fields) == 1 && n.GetColumnRef() != nil && nameOf(fields).Name == "tg_relid" {
 		if variable = ownTableName; !b.asTable[n] {
 			variable, mark = ownTable, ownTableMark

@@ -81,6 +81,9 @@ func (c *calling) serveOne(i int, call *shardwire.Call) (answer string, err erro
 		}
 	}
 	if err == nil {
+		err = r.x.checkNames(env, s)
+	}
+	if err == nil {
 		err = cmp.Or(c.check(call, q), c.handOverNotes(i, q))
 	}
 	if err == nil {
@@ -148,6 +151,22 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 	}
 	s.Bind = pgwire.AppendFormats(pgwire.AppendValues(pgwire.AppendFormats(nil, nil), values), nil)
 	return s, q, nil
+}
+
+// checkNames fails if a variable in a call's statement has the name of a column that only the shards know. The answer stays with the probe's plan.
+func (x *Executor) checkNames(env *Env, s Statement) error {
+	doubts := routine.DoubtsOf(s.Plan.SQL)
+	if doubts.Probe == "" {
+		return nil
+	}
+	p, err := x.called.Plan(env.Context, env.Catalog, env.callersPath(), doubts.Probe)
+	if err != nil {
+		return env.Context.Err() // the planner may refuse a subquery where it takes a parameter
+	}
+	if _, err = x.shape(env, p, s.ParamTypes); err != nil {
+		return doubts.Explain(err)
+	}
+	return nil
 }
 
 func errNotCallable(call *shardwire.Call) error {

@@ -51,6 +51,8 @@ func (c *calling) pace(env *Env, call *shardwire.Call, answer *calls.Answer, s S
 	}}, nil
 }
 
+var mayStopEarly = []routine.Want{routine.WantInto, routine.WantFirst, routine.WantLoop, routine.WantCursor, routine.WantEach}
+
 // postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
 func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {
 	forEachRow := q.Fetching == plan.RunsForEachRow
@@ -59,6 +61,8 @@ func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) 
 	case (want == routine.WantInto || want == routine.WantFirst) && actsForEachRow(q), (want == routine.WantCursor || want == routine.WantHandedOn) && q.Fetching > plan.RunsAtOnce,
 		(want == routine.WantLoop || want == routine.WantEach) && forEachRow:
 		p = q.Postpone()
+	case q.DrawsLate && slices.Contains(mayStopEarly, want):
+		return q.Postpone(), nil
 	default:
 		return nil, nil
 	}

@@ -83,6 +83,8 @@ type source struct {
 	spreads bool
 	// callsFar says that it hands the functions that stay with a key to the gateway.
 	callsFar bool
+	// timesDraws says that drawing from a sequence counts among the calls that must wait for their rows to be fetched.
+	timesDraws bool
 	// numbersFirst and restricted are the Caller's.
 	numbersFirst, restricted bool
 }

@@ -170,7 +170,7 @@ const (
 
 func (a *analysis) fetching() Fetching {
 	s, root := a.node.GetSelectStmt(), a.bound.Root
-	if s == nil || !a.reach.Code && !a.reach.Stores || !tree.Any(a.node, a.isTimed) {
+	if s == nil || !a.reach.Code && !a.reach.Stores && !a.timesDraws || !tree.Any(a.node, a.isTimed) {
 		return RunsAtOnce
 	}
 	forRows := false
@@ -188,6 +188,16 @@ func (a *analysis) fetching() Fetching {
 	return RunsForEachRow
 }
 
+// drawsForEachRow reports whether a query draws from a sequence as its rows are fetched, and does not ask for what it has drawn.
+func (a *analysis) drawsForEachRow() bool {
+	if !a.reach.Draws || a.reach.Recalls || a.modifies {
+		return false
+	}
+	timed := *a
+	timed.timesDraws = true
+	return timed.fetching() == RunsForEachRow
+}
+
 // isTimedCall reports whether other statements can tell when a node is evaluated.
 func (s source) isTimedCall(n *pg.Node) bool {
 	call := n.GetFuncCall()
@@ -196,7 +206,7 @@ func (s source) isTimedCall(n *pg.Node) bool {
 	}
 	schema, name := tree.Name(call.Funcname)
 	return slices.ContainsFunc(s.catalog.Candidates(s.path, schema, name, len(call.Args)), func(f *catalog.Function) bool {
-		return f.Volatility == catalog.Volatile && (f.Stores || s.catalog.UsesTables(f.Footprint))
+		return f.Volatility == catalog.Volatile && (f.Stores || s.timesDraws && f.Draws || s.catalog.UsesTables(f.Footprint))
 	})
 }
 

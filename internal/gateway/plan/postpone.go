@@ -31,8 +31,21 @@ type PostponedItem struct {
 }
 
 // Postpone returns nil unless all that depends on fetching is in the select list, and nothing else in the query depends on that.
+// Draws that cannot wait for their rows only leave gaps, so they are no reason for that.
 func (q *Query) Postpone() *Postponed {
-	s := q.spread.source
+	if s := q.spread.source; q.DrawsLate {
+		s.timesDraws = true
+		if p := s.postpone(); p != nil {
+			return p
+		}
+	}
+	if q.Fetching == RunsAtOnce {
+		return nil
+	}
+	return q.spread.source.postpone()
+}
+
+func (s source) postpone() *Postponed {
 	statements, err := sqltext.Parse(s.sql)
 	if err != nil || len(statements) != 1 {
 		return nil

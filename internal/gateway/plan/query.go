@@ -216,6 +216,7 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		q.Locking = a.writingRows(route)
 	}
 	q.Fetching, q.skipsRows = a.fetching(), q.Calls && tree.Any(node, func(n *pg.Node) bool { return n.GetInsertStmt().GetOnConflictClause() != nil })
+	q.DrawsLate = q.Row == nil && a.drawsForEachRow()
 	if q.Sets, q.SetsOnCopies = catalog.AddSettings(a.sets, a.setsOnCopies), a.setsOnCopies != nil; q.Sets != nil {
 		q.Split = nil
 	}
