@@ -161,6 +161,10 @@ BEGIN
   UPDATE pg_class SET relname = relname WHERE oid = copy.tgrelid AND changed;
 END $$;
 
+-- The gateway leaves the triggers with these functions out of queries of pg_trigger.
+CREATE FUNCTION sluice.is_turn_trigger(function oid) RETURNS boolean LANGUAGE sql IMMUTABLE PARALLEL SAFE
+  RETURN function IN ('pg_sluice.take_turn'::regproc, 'pg_sluice.take_run'::regproc);
+
 -- The keys with turns that are deferred now, and that can be deferred again by their names.
 CREATE FUNCTION sluice.deferred_keys() RETURNS oid[] LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -2,10 +2,13 @@ package execute
 
 import (
 	"hash/maphash"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/pgwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // copiesNotices picks the notices that a reference table's write raises for the rows of distributed tables, which its cascades reach.
@@ -13,9 +16,14 @@ import (
 type copiesNotices struct {
 	// repeated has the hashes of shard 0's notices. It is nil if no reference table runs code.
 	repeated map[uint64]bool
+	// cascading has the names of the functions that only those distributed tables' triggers run. No copy repeats their notices.
+	cascading map[string]bool
 }
 
-// maxRepeated is how many are remembered. Beyond that the client gets only shard 0's.
+// triggerFrame finds the functions without arguments in a notice's context. A backend gives their schemas as it sees fit.
+var triggerFrame = regexp.MustCompile(`(?m)^PL/pgSQL function (?:(?:"(?:[^"]|"")+"|[^".]+)\.)?("(?:[^"]|"")+"|[^".]+)\(\) `)
+
+// maxRepeated is how many are remembered. Beyond that any other notice counts as repeated, unless its context tells otherwise.
 const maxRepeated = 1 << 20
 
 func (e *execution) copiesNotices() *copiesNotices {
@@ -29,9 +37,37 @@ func (e *execution) copiesNotices() *copiesNotices {
 	case e.query.Command == "INSERT" && e.query.Target.Kinds == catalog.Insert, !runsCode(catalog.Distributed):
 		return nil
 	case runsCode(catalog.Reference):
-		return &copiesNotices{repeated: map[uint64]bool{}}
+		return &copiesNotices{repeated: map[uint64]bool{}, cascading: e.cascadingFunctions()}
 	}
 	return new(copiesNotices)
+}
+
+func (e *execution) cascadingFunctions() map[string]bool {
+	cat, names := e.run.env.Catalog, map[string]bool{}
+	for _, kind := range []catalog.Kind{catalog.Distributed, catalog.Reference} {
+		for _, oid := range e.query.Reached {
+			r := cat.RelationByOID(oid)
+			if r == nil || r.Kind != kind {
+				continue
+			}
+			for _, t := range r.Triggers {
+				if f := cat.FunctionByOID(t.Function); f != nil {
+					names[f.Name] = kind == catalog.Distributed
+				}
+			}
+		}
+	}
+	return names
+}
+
+func (c *copiesNotices) isOfCascade(notice pgwire.Message) bool {
+	return slices.ContainsFunc(triggerFrame.FindAllStringSubmatch(sqlerr.Decode(notice.Body()).Where, -1), func(frame []string) bool {
+		name := frame[1]
+		if name[0] == '"' {
+			name = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
+		}
+		return c.cascading[name]
+	})
 }
 
 func (c *copiesNotices) remember(messages []byte) {
@@ -46,11 +82,11 @@ func (c *copiesNotices) remember(messages []byte) {
 }
 
 func (c *copiesNotices) ofOwnRows(messages []byte) (notices []byte) {
-	if c == nil || len(c.repeated) == maxRepeated {
+	if c == nil {
 		return nil
 	}
 	for m, rest := pgwire.Cut(messages); m != nil; m, rest = pgwire.Cut(rest) {
-		if m.Type() == noticeResponse && !c.repeated[maphash.Bytes(rowSeed, m)] {
+		if m.Type() == noticeResponse && (len(c.repeated) < maxRepeated && !c.repeated[maphash.Bytes(rowSeed, m)] || c.isOfCascade(m)) {
 			notices = append(notices, m...)
 		}
 	}

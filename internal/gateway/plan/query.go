@@ -65,6 +65,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	}
 	a.rewritten = a.supply(node) || a.rewritten
 	a.rewritten = a.sumEstimates(node) || a.rewritten
+	a.rewritten = a.hideTurnTriggers(node) || a.rewritten
 	a.rewritten = showOwnText(node) || a.rewritten
 	if a.bound, err = a.bind(node); err != nil {
 		return nil, err
