@@ -15,11 +15,11 @@ func (c *Catalog) notifiesForRows(t Trigger) bool {
 	return f != nil && f.Notifies && t.Row && t.On&Insert != 0
 }
 
-// PostsNotifications reports whether these tables' triggers notify only once a row has its place, and never take that back.
+// PostsNotifications reports whether these tables' triggers notify within their statement, and never take that back.
 func (c *Catalog) PostsNotifications(tables []uint32) bool {
 	return c.Temporary == nil && !c.anyTrigger(tables, func(t Trigger) bool {
 		f := c.functionByOID[t.Function]
-		return f != nil && f.Notifies && t.On&Insert != 0 && (t.Before || t.Deferrable || f.Catches)
+		return f != nil && f.Notifies && t.On&Insert != 0 && (t.Deferrable || f.Catches)
 	})
 }
 

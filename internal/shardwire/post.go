@@ -25,7 +25,7 @@ const PostType = '!'
 type Post struct {
 	// Site is the Call in JSON, without its values. If it is nil, the two Values are rows, from 1, between which the statement has skipped some.
 	Site []byte
-	// Row is how many rows have come to their AFTER triggers.
+	// Row is how many rows have come to their AFTER triggers. Until the first has, it is the negative of how many have come to be written.
 	Row    int
 	Values [][]byte
 }

@@ -6,22 +6,23 @@ import (
 	"github.com/sluicedb/sluice/test/testcluster"
 )
 
-func TestTheLocksOfACursorWithAnOuterJoin(t *testing.T) {
+func TestTheLocksOfACursorWithAnOuterJoinAtReadCommitted(t *testing.T) {
 	s, other := openBank(t, cluster), join(t, cluster, 1)
-	s.RunEach("BEGIN", `DO $$ DECLARE c CURSOR FOR SELECT id FROM accounts a LEFT JOIN accounts b USING (id) ORDER BY id FOR UPDATE OF a; x int;
+	s.RunEach("BEGIN ISOLATION LEVEL READ COMMITTED", `DO $$ DECLARE c CURSOR FOR SELECT id FROM accounts a LEFT JOIN accounts b USING (id) ORDER BY id FOR UPDATE OF a; x int;
 		BEGIN OPEN c; FETCH c INTO x; CLOSE c; END $$`)
 	defer s.Run("ROLLBACK")
 	// PostgreSQL leaves 7.
 	testcluster.KnownBug(t, "cursor-in-code-locks-all-rows", other.Int("SELECT count(*) FROM (SELECT FROM accounts FOR UPDATE SKIP LOCKED) free") == 0)
 }
 
-func TestACursorOnAViewSkipsRewrittenRows(t *testing.T) {
+func TestACursorOnAViewOfAClosedTable(t *testing.T) {
 	s := openBank(t, cluster)
-	s.Run(`CREATE VIEW open_accounts AS TABLE accounts;
+	clerk, role := asClerk(t, s)
+	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; GRANT SELECT, UPDATE ON open_accounts TO %s;
 		CREATE FUNCTION visits(OUT n int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM open_accounts FOR UPDATE; BEGIN
-		n := 0; FOR r IN c LOOP n := n + 1; UPDATE accounts SET balance = 0; END LOOP; END $$`)
-	// PostgreSQL gives 1.
-	testcluster.KnownBug(t, "cursor-in-code-repeats-rows", s.Int("SELECT visits()") == 8)
+		n := 0; FOR r IN c LOOP n := n + 1; UPDATE open_accounts SET balance = 0; END LOOP; END $$`, role)
+	s.Want("1", "SELECT visits()")
+	testcluster.KnownBug(t, "cursor-in-code-repeats-rows", clerk.Int("SELECT visits()") == 8)
 }
 
 func TestALoopOverALockingJoinUpdatesItsRows(t *testing.T) {
@@ -44,11 +45,4 @@ func TestATriggerArchivesAValueThatBreaksItsDomain(t *testing.T) {
 		"ALTER DOMAIN quantity ADD CHECK (VALUE >= 0) NOT VALID")
 	_, err := s.Try("DELETE FROM stock")
 	testcluster.KnownBug(t, "code-checks-domains-again", testcluster.SQLState(err) == "23514")
-}
-
-func TestAVariableBesideAFunctionWithUnknownColumns(t *testing.T) {
-	s := openBank(t, cluster)
-	s.Run(`CREATE FUNCTION words(v tsvector, lexeme text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT min(lexeme) FROM accounts, unnest(v)); END'`)
-	got, _ := s.Try("SELECT words('a', 'mine')") // PostgreSQL gives 42702
-	testcluster.KnownBug(t, "variable-wins-over-unknown-column", got == "mine")
 }

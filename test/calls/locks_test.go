@@ -1,6 +1,9 @@
 package calls
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestCodeLocksOnlyTheRowsThatItFetches(t *testing.T) {
 	s, other := openBank(t, cluster), join(t, cluster, 1)
@@ -82,4 +85,56 @@ func TestACursorWithALimitLocksOnlyTheRowsThatItFetches(t *testing.T) {
 			s.RunEach("ROLLBACK", "UPDATE accounts SET balance = 100") // which waits until every shard has freed the rows
 		}
 	}
+}
+
+func TestAnyCursorLocksOnlyTheRowsThatItFetches(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; CREATE TABLE keyless AS TABLE accounts; SELECT create_distributed_table('keyless', 'id');
+		CREATE FUNCTION second(query text, OUT x int) LANGUAGE plpgsql AS $$ DECLARE c refcursor; BEGIN OPEN c FOR EXECUTE query; FETCH c INTO x; FETCH c INTO x; CLOSE c; END $$`)
+	for query, table := range map[string]string{
+		"SELECT id FROM accounts a LEFT JOIN accounts b USING (id) ORDER BY id FOR UPDATE OF a":                   "accounts",
+		"SELECT a.id FROM accounts a LEFT JOIN keyless b ON b.id = a.id + 1 ORDER BY 1 FOR UPDATE OF a":           "accounts",
+		"SELECT id FROM open_accounts ORDER BY id FOR UPDATE":                                                     "accounts",
+		"WITH low AS (SELECT 0 AS n) SELECT id FROM accounts WHERE id >= (TABLE low) ORDER BY id FOR UPDATE":      "accounts",
+		"SELECT id FROM accounts WHERE random() < 2 ORDER BY id FOR NO KEY UPDATE":                                "accounts",
+		"SELECT id FROM keyless ORDER BY id FOR UPDATE":                                                           "keyless",
+		"SELECT k.id FROM keyless k JOIN accounts a ON a.id = 7 - k.id ORDER BY 1 FOR SHARE OF a FOR UPDATE OF k": "keyless",
+	} {
+		t.Log(query)
+		other.Run("BEGIN; SELECT FROM %s WHERE id = 1 FOR UPDATE", table)
+		s.Run("BEGIN")
+		s.Want("2", "SELECT second('%s SKIP LOCKED')", query)
+		other.Want("1; 3; 4; 5; 6; 7", "SELECT id FROM (SELECT id FROM %s FOR UPDATE SKIP LOCKED) free ORDER BY id", table)
+		s.Fails("55P03", fmt.Sprintf("SELECT second('%s NOWAIT')", query))
+		other.Run("ROLLBACK")
+		s.RunEach("ROLLBACK", "UPDATE accounts SET balance = 100", "UPDATE keyless SET balance = 100") // which waits until every shard has freed the rows
+	}
+}
+
+// Its place leads to no row once the holder has committed, which must not pass for a row that the code has written.
+func TestACursorOnAViewMeetsARowThatAnotherHasChanged(t *testing.T) {
+	s, other := openBank(t, cluster), join(t, cluster, 1)
+	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; CREATE FUNCTION sum_up(OUT n int) LANGUAGE plpgsql AS $$
+		DECLARE c CURSOR FOR SELECT * FROM open_accounts WHERE id < 4 ORDER BY id FOR UPDATE;
+		BEGIN n := 0; FOR r IN c LOOP n := n + r.balance; EXIT WHEN r.id = 3; END LOOP; END $$`)
+	for _, begin := range []string{"", "BEGIN; ", "BEGIN ISOLATION LEVEL READ COMMITTED; "} {
+		s.Run("UPDATE accounts SET balance = 100")
+		other.Run("BEGIN; UPDATE accounts SET balance = 150 WHERE id = 1")
+		id := s.ID()
+		sum := s.Start("%sSELECT sum_up()", begin)
+		join(t, cluster, 0).AwaitBlocked(id)
+		other.Run("COMMIT")
+		if got, err := sum(); got != "450" || err != nil {
+			t.Errorf("%sgot %q and %v", begin, got, err)
+		}
+		s.Run("ROLLBACK")
+	}
+}
+
+func TestACursorOnAViewNeedsTheRightToIt(t *testing.T) {
+	s := openBank(t, cluster)
+	clerk, role := asClerk(t, s)
+	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; GRANT ALL ON accounts TO %s; GRANT SELECT ON open_accounts TO %[1]s;
+		CREATE FUNCTION first(OUT x int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM open_accounts FOR UPDATE; BEGIN OPEN c; FETCH c INTO x; END $$`, role)
+	clerk.Fails("42501", "SELECT first()")
 }

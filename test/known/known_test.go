@@ -59,38 +59,38 @@ func (s session) keyOn(shard int) int {
 	return s.Int("SELECT min(k) FROM generate_series(1, 100) k WHERE sluice.shard_of(k) = %d", shard)
 }
 
-const loggedRows = `CREATE TABLE items (k int, n int); CREATE TABLE log (place serial, k int);
-	CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO log (k) VALUES (NEW.k); RETURN NULL; END$$;`
-
 func TestARowThatCodeNeverFetches(t *testing.T) {
 	s := begin(t, `CREATE TABLE items (k int); INSERT INTO items VALUES (1), (2), (3);
 		CREATE FUNCTION first() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int;
 			c CURSOR FOR SELECT 2 / (3 - k) FROM (SELECT k FROM items ORDER BY k OFFSET 0) sorted;
 			BEGIN OPEN c; FETCH c INTO n; CLOSE c; RETURN n; END$$`)
-	testcluster.KnownBug(t, "unfetched-rows-have-effects", s.spread("SELECT first()", "1", "items") == "22012")
+	testcluster.KnownBug(t, "unfetched-rows-raise-errors", s.spread("SELECT first()", "1", "items") == "22012")
 }
 
 func TestEqualNoticesOfACascade(t *testing.T) {
 	s := begin(t, `CREATE TABLE kinds (id int PRIMARY KEY); CREATE TABLE items (k int, kind int REFERENCES kinds ON DELETE CASCADE);
-		CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'gone'; RETURN NULL; END$$;
+		CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'gone'; RETURN OLD; END$$;
+		CREATE FUNCTION "Say.too"() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'gone'; RETURN OLD; END$$;
 		CREATE TRIGGER say AFTER DELETE ON kinds FOR EACH ROW EXECUTE FUNCTION say();
-		CREATE TRIGGER say AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION say();
 		SELECT create_reference_table('kinds'), create_distributed_table('items', 'k')`)
-	s.Run("INSERT INTO kinds VALUES (1); INSERT INTO items VALUES (%d, 1), (%d, 1)", s.keyOn(0), s.keyOn(1))
 	notices, config := 0, s.Config()
 	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { notices++ }
 	conn, err := pgx.ConnectConfig(t.Context(), config)
 	testcluster.Check(t, err)
-	testcluster.Session{Conn: conn, T: t}.Want("DELETE 1", "DELETE FROM kinds")
+	forThreeRows := func(timing, function string) int {
+		s.Run("CREATE OR REPLACE TRIGGER say %s DELETE ON items FOR EACH ROW EXECUTE FUNCTION %s()", timing, function)
+		s.Run("INSERT INTO kinds VALUES (1); INSERT INTO items VALUES (%d, 1), (%d, 1)", s.keyOn(0), s.keyOn(1))
+		notices = 0
+		testcluster.Session{Conn: conn, T: t}.Want("DELETE 1", "DELETE FROM kinds")
+		return notices
+	}
+	for _, timing := range []string{"BEFORE", "AFTER"} {
+		if got := forThreeRows(timing, `"Say.too"`); got != 3 {
+			t.Errorf("%d notices came with a trigger %s DELETE", got, timing)
+		}
+	}
+	testcluster.KnownBug(t, "cascade-drops-equal-notices", forThreeRows("AFTER", "say") == 2)
 	testcluster.Check(t, conn.Close(t.Context()))
-	testcluster.KnownBug(t, "cascade-drops-equal-notices", notices == 2) // of three deleted rows
-}
-
-func TestTheRowsOfADeferrableTrigger(t *testing.T) {
-	s := begin(t, loggedRows+"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON items INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
-	s.distribute("items")
-	rows := s.Int("SELECT count(*) FROM pg_constraint c JOIN pg_trigger t ON t.tgconstraint = c.oid WHERE conname = 'note'")
-	testcluster.KnownBug(t, "turn-triggers-outlive-their-keys", rows == 2)
 }
 
 func TestRecursionOverATypeWithALength(t *testing.T) {

@@ -122,19 +122,28 @@ func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 		"TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",
 		"TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION try_to_cry()",
 		"CONSTRAINT TRIGGER cry AFTER INSERT ON criers INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cry()",
-		"TRIGGER cry BEFORE INSERT ON criers FOR EACH ROW WHEN (NEW.k <> 0) EXECUTE FUNCTION cry()",
+		"TRIGGER cry BEFORE INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",
 	} {
 		t.Log(trigger)
 		c.RunEach("TRUNCATE criers", "CREATE "+trigger, "INSERT INTO criers VALUES (1), (3), (5), (7), (9), (11)")
 		listener.hears(cries(1, 11, 2))
-		c.Run("NOTIFY cries, 'first'; INSERT INTO criers SELECT generate_series(20, 40); NOTIFY cries, 'last'")
+		c.Run("NOTIFY cries, 'first'; INSERT INTO criers SELECT generate_series(20, 40); SET CONSTRAINTS ALL IMMEDIATE; NOTIFY cries, 'last'")
 		listener.hears("first " + cries(20, 40, 1) + "last")
 		c.Run("DO $$ BEGIN INSERT INTO criers SELECT generate_series(50, 70); END $$")
 		listener.hears(cries(50, 70, 1))
 		c.Run("INSERT INTO criers SELECT generate_series(1, 12) ON CONFLICT DO NOTHING")
-		listener.hears(cries(2, 12, 2))
+		if strings.Contains(trigger, "BEFORE") {
+			listener.hears(cries(1, 12, 1))
+		} else {
+			listener.hears(cries(2, 12, 2))
+		}
 		c.Run("DROP TRIGGER cry ON criers")
 	}
+	c.RunEach("TRUNCATE criers", `CREATE FUNCTION sift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_notify('cries', 'before' || NEW.k); RETURN CASE WHEN mod(NEW.k, 2) = 0 THEN NEW END; END $$`,
+		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",
+		"CREATE TRIGGER sift BEFORE INSERT ON criers FOR EACH ROW EXECUTE FUNCTION sift()", "INSERT INTO criers SELECT generate_series(1, 9)", "DROP FUNCTION sift CASCADE")
+	listener.hears("before1 before2 before3 before4 before5 before6 before7 before8 before9 " + cries(2, 8, 2))
 }
 
 func TestACopyNotifiesFromSeveralShards(t *testing.T) {

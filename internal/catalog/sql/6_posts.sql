@@ -6,7 +6,7 @@ DECLARE
   state CONSTANT pg_catalog.int8[] := pg_sluice.state();
 BEGIN
   IF pg_catalog.int84gt(state[13], 0) THEN
-    RAISE INFO USING MESSAGE = spelled, DETAIL = site, HINT = state[14];
+    RAISE INFO USING MESSAGE = spelled, DETAIL = site, HINT = CASE WHEN pg_catalog.int84gt(state[14], 0) THEN state[14] ELSE pg_catalog.int8um(state[10]) END;
     RETURN true;
   END IF;
   RETURN false;

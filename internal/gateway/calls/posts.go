@@ -21,12 +21,15 @@ type Places struct {
 	// rows has the positions of each part's rows, and skipped counts those that have been taken out of it.
 	rows    [][]int
 	skipped []int
-	total   int
+	// dealt has them all.
+	dealt [][]int
+	total int
 }
 
 // NewPlaces takes the shard of each part and, if they have an order, of each row.
 func NewPlaces(shards, owners []int) *Places {
-	return &Places{rows: NewOrder(shards, owners, false).after, skipped: make([]int, len(shards)), total: len(owners)}
+	order := func() [][]int { return NewOrder(shards, owners, false).after }
+	return &Places{rows: order(), skipped: make([]int, len(shards)), dealt: order(), total: len(owners)}
 }
 
 // Skip takes out a part's rows between two, counted from 1, which have fired no triggers. They come in their order.
@@ -39,6 +42,9 @@ func (p *Places) Skip(part, after, before int) {
 
 // Of returns the place of a part's shardwire.Post.Row. Rows that the gateway has not dealt come last, one part after another.
 func (p *Places) Of(part, row int) int {
+	if row < 0 && -row <= len(p.dealt[part]) { // all BEFORE triggers come first
+		return p.dealt[part][-row-1] - p.total
+	}
 	if row < 1 || row > len(p.rows[part]) {
 		return p.total + part
 	}

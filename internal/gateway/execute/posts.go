@@ -99,7 +99,7 @@ func (p *poster) first() int {
 	return first
 }
 
-// readHead goes on to a part's next post. Those that tell of skipped rows all come before its first trigger.
+// readHead goes on to a part's next post. Those that tell of skipped rows all come before its first AFTER trigger.
 func (p *poster) readHead(i int) (err error) {
 	for p.heads[i] = nil; ; {
 		if len(p.unread[i]) == 0 {

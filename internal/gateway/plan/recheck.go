@@ -48,7 +48,7 @@ func (q *Query) Recheck(written shardwire.Tables, late bool) *Recheck {
 	if err != nil {
 		return nil
 	}
-	locked := s.lockedAsFetched(bound.Root)
+	locked := s.lockedAsFetched(bound)
 	if late && !locksOnly(bound, locked) {
 		return nil
 	}
@@ -81,7 +81,7 @@ type lockedTable struct {
 }
 
 // lockedAsFetched returns the tables whose rows PostgreSQL locks as it returns them, if further columns can bring their values out.
-func (s source) lockedAsFetched(root *scope.Query) (tables []lockedTable) {
+func (s source) lockedAsFetched(bound *scope.Statement) (tables []lockedTable) {
 	var search func(q *scope.Query, item *scope.Source)
 	search = func(q *scope.Query, outer *scope.Source) {
 		hidesNames := tree.Any(&pg.List{Items: q.Select.FromClause}, func(n *pg.Node) bool { return n.GetJoinExpr().GetAlias() != nil })
@@ -94,23 +94,31 @@ func (s source) lockedAsFetched(root *scope.Query) (tables []lockedTable) {
 			case hidesNames || source.Padded() || locksOf(item) == nil:
 			case source.Relation != nil && source.Node.GetRangeVar() != nil:
 				tables = append(tables, lockedTable{source, item})
-			case source.Subquery != nil && !q.Open && s.takesColumns(source) && givesRowsAtOnce(source):
+			case source.Subquery != nil && s.takesColumns(bound, source) && givesRowsAtOnce(source):
 				search(source.Subquery, item)
 			}
 		}
 	}
-	search(root, nil)
+	search(bound.Root, nil)
 	return tables
 }
 
-// takesColumns reports whether nothing but a star would notice a further column of a subquery.
-func (s source) takesColumns(subquery *scope.Source) bool {
-	names := map[string]bool{}
+// takesColumns reports whether nothing would notice a further column of a subquery, once the stars around it are spelled out.
+func (s source) takesColumns(bound *scope.Statement, subquery *scope.Source) bool {
+	names, columns := map[string]bool{}, map[*scope.Column]bool{}
 	for _, field := range subquery.Fields {
-		names[field.Name] = true
+		names[field.Name], columns[field.Column] = true, true
 	}
-	q := subquery.Subquery
-	return len(names) == len(subquery.Fields) && !subquery.UsedWhole() && passesRowsOn(q) && !s.returnsSets(q.Select.TargetList)
+	isWholeRow := func(n *pg.Node) bool {
+		c := bound.Columns[n.GetColumnRef()]
+		return c != nil && c.Source == subquery && !columns[c]
+	}
+	inner, outer := subquery.Subquery, subquery.Query
+	if outer.Open || outer.Unsure || len(names) < len(columns) || !passesRowsOn(inner) || s.returnsSets(inner.Select.TargetList) {
+		return false
+	}
+	spellStars(outer)
+	return !tree.Any(outer.Node(), isWholeRow)
 }
 
 // givesRowsAtOnce reports whether a subquery's rows cannot wait in a sort or a hash once they are locked.

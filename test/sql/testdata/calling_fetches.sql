@@ -116,4 +116,20 @@ CREATE FUNCTION paths() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE c refc
   FETCH c INTO r; RETURN NEXT r::text; RETURN NEXT take_there(c); RETURN NEXT take_there(d); CLOSE c; CLOSE d; END $$
 ordered: SELECT * FROM paths()
 DROP SCHEMA calling_fetches_too CASCADE
+
+-- A sequence is drawn from only for the rows that are fetched.
+CREATE SEQUENCE tickets
+CREATE FUNCTION two_tickets() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id, nextval('tickets') FROM jobs ORDER BY id; a record; b record; BEGIN
+  OPEN c; FETCH c INTO a; PERFORM nextval('tickets'); FETCH c INTO b; CLOSE c; RETURN concat(to_json(a), to_json(b), nextval('tickets')); END $$
+SELECT two_tickets()
+CREATE FUNCTION one_ticket() RETURNS text LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN SELECT nextval('tickets') + id INTO n FROM jobs ORDER BY id; RETURN concat(n, ' ', nextval('tickets')); END $$
+SELECT one_ticket()
+CREATE FUNCTION some_tickets() RETURNS SETOF bigint LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+  FOR r IN SELECT id, nextval('tickets') AS n FROM jobs ORDER BY id LOOP RETURN NEXT r.n; EXIT WHEN r.n % 4 = 0; END LOOP; RETURN NEXT nextval('tickets'); END $$
+ordered: SELECT some_tickets()
+CREATE FUNCTION all_tickets() RETURNS SETOF bigint LANGUAGE sql AS $$ SELECT nextval('tickets') FROM jobs $$
+SELECT all_tickets() LIMIT 3
+SELECT nextval('tickets')
+SELECT count(*) FROM first_rows('SELECT DISTINCT nextval(''tickets'') FROM jobs', 2)
+SELECT count(*) FROM first_rows('SELECT logged(id), nextval(''tickets'') AS n FROM jobs ORDER BY n', 2)
 DROP SCHEMA calling_fetches CASCADE

@@ -123,6 +123,9 @@ sluice: SELECT create_distributed_table('entries', 'k')
 CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO journal (line) VALUES (tg_name || NEW.k); RETURN NULL; END'
 CREATE CONSTRAINT TRIGGER a AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.noted) EXECUTE FUNCTION enter()
 CREATE CONSTRAINT TRIGGER b AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION enter()
+SELECT conname, count(*) FROM pg_constraint c JOIN pg_trigger t ON t.tgconstraint = c.oid WHERE conrelid = 'few_entries'::regclass GROUP BY 1
+SELECT conname, tgname, t.tableoid::regclass FROM pg_constraint c LEFT JOIN pg_catalog.pg_trigger t ON tgconstraint = c.oid WHERE conrelid = 'entries'::regclass
+SELECT tgname, tableoid::regclass FROM pg_trigger WHERE tgconstraint IN (SELECT oid FROM pg_constraint WHERE conrelid = 'entries'::regclass)
 CREATE VIEW entered AS SELECT string_agg(line, ' ' ORDER BY place) FROM journal
 INSERT INTO entries VALUES (8), (1), (7), (2), (6), (3)
 TABLE entered

@@ -76,7 +76,9 @@ ordered: SELECT * FROM sweep('SELECT id, id + 1 FROM bills ORDER BY id LIMIT 3 F
 -- A row is found again behind views and subqueries, without a key, among heirs, in a reference table, and in a join across shards.
 CREATE VIEW open_bills AS SELECT account, id, paid, now() > '2000-01-01' AS late FROM bills WHERE id < 12
 CREATE VIEW remarked AS SELECT b.*, remark FROM open_bills b JOIN remarks ON bill = id
-CREATE VIEW sorted_bills AS SELECT * FROM bills WHERE id < 12 ORDER BY id
+CREATE TABLE tabs (LIKE bills)
+INSERT INTO tabs SELECT * FROM bills WHERE id < 12
+CREATE VIEW sorted_tabs AS SELECT * FROM tabs ORDER BY id
 CREATE VIEW all_remarks AS TABLE remarks
 CREATE TABLE slips (id int, account int, paid boolean)
 CREATE TABLE named (name text COLLATE "en-x-icu" PRIMARY KEY, id int, account int, paid boolean)
@@ -95,12 +97,12 @@ INSERT INTO elder SELECT g, g / 2 FROM generate_series(1, 6) g
 INSERT INTO heir SELECT g, g / 2 FROM generate_series(7, 12) g
 CREATE FUNCTION visits(query text, target text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE c refcursor; r record; seen text; BEGIN OPEN c FOR EXECUTE query;
  LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; seen := concat(seen, to_jsonb(r) - 'paid');
- EXECUTE format('UPDATE %I SET paid = true WHERE id IN ($1, $1 + 2)', target) USING r.id; END LOOP; RETURN seen; END $$
+ EXECUTE format('UPDATE %I SET paid = true WHERE id IN ($1, $1 + 2, $1 - 2)', target) USING r.id; END LOOP; RETURN seen; END $$
 CREATE TABLE cursors (query text, target text)
 INSERT INTO cursors VALUES ('SELECT * FROM open_bills ORDER BY id FOR UPDATE', 'bills'), ('SELECT v.*, 1 AS one FROM remarked v ORDER BY 2 FOR NO KEY UPDATE OF v', 'bills'),
- ('TABLE sorted_bills FOR UPDATE', 'bills'), ('SELECT * FROM sorted_bills ORDER BY id DESC FOR UPDATE', 'bills'),
+ ('TABLE sorted_tabs FOR UPDATE', 'tabs'), ('SELECT * FROM sorted_tabs ORDER BY -id FOR UPDATE', 'tabs'),
  ('SELECT * FROM (SELECT id, account FROM bills WHERE id < 12) b LEFT JOIN all_remarks ON bill = id ORDER BY id FOR SHARE OF b', 'bills'),
- ('SELECT * FROM open_bills ORDER BY id FOR KEY SHARE', 'bills'),
+ ('SELECT * FROM open_bills ORDER BY id FOR KEY SHARE', 'bills'), ('SELECT id, v FROM open_bills v WHERE id IN (1, 2) ORDER BY 1 FOR UPDATE', 'rates'),
  ('SELECT * FROM slips ORDER BY id FOR UPDATE', 'slips'), ('SELECT * FROM named ORDER BY id FOR UPDATE', 'named'), ('SELECT * FROM rates ORDER BY id FOR UPDATE', 'rates'),
  ('SELECT * FROM parts ORDER BY id FOR UPDATE', 'parts'), ('SELECT * FROM elder ORDER BY id FOR UPDATE', 'elder'),
  ('SELECT b.id, r.bill FROM bills b JOIN remarks r ON r.bill = b.id + 20 WHERE b.id < 12 ORDER BY 1 FOR UPDATE', 'bills'),
@@ -109,7 +111,7 @@ INSERT INTO cursors VALUES ('SELECT * FROM open_bills ORDER BY id FOR UPDATE', '
  ('SELECT s.* FROM bills b JOIN slips s USING (id) ORDER BY 1 FOR UPDATE', 'slips'),
  ('SELECT b.id, r.account FROM bills b JOIN rates r USING (id) ORDER BY 1 FOR UPDATE', 'rates')
 CREATE FUNCTION all_visits() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE c record; BEGIN
- FOR c IN TABLE cursors LOOP RETURN NEXT c.query || visits(c.query, c.target); END LOOP; END $$
+ FOR c IN TABLE cursors LOOP RETURN NEXT visits(c.query, c.target) || c.query; END LOOP; END $$
 SELECT all_visits()
 BEGIN ISOLATION LEVEL READ COMMITTED
 SELECT all_visits()
