@@ -33,4 +33,10 @@ Shards that take turns fire one at a time. On four shards and a crowded machine,
 
 ## The rows of one statement
 
-These still fire shard after shard. One try had an insert's shards take turns at writing, so that each run of rows queues a turn with a batch of its own ([patch](variants/deferred-rows-in-turn.patch)). The batches were right, and the order was not. A turn is queued by a nested statement, whose events join the transaction's queue when that ends. The user's events join it only when the insert ends, so all of a statement's turns come before its first trigger.
+These [fired shard after shard](bugs/deferred-triggers-go-by-shard.md). The first try had an insert's shards take turns at writing, so that each run of rows queues a turn with a batch of its own ([patch](variants/deferred-rows-in-turn.patch)). The batches were right, and the order was not. A turn is queued by a nested statement, whose events join the transaction's queue when that ends. The user's events join it only when the insert ends, so all of a statement's turns come before its first trigger.
+
+Only an event on the user's own table can stand between two of its rows' events. So the hidden twin that lost above is back, for inserts whose shards take turns anyway. It is part of the user's constraint, and its condition is true only for the first row of a run. An event carries nothing but its row, so the run's batch waits in `sluice.runs` under the row's `ctid`. A list in a setting would have taken quadratic time.
+
+The run's batch alone gives a wrong order. PostgreSQL queues all of a statement's deferred events before its `AFTER` triggers run, and so before whatever those defer. A turn's number therefore has two parts: the batch in which the statement began, and that of the run.
+
+What is lost: the twin is pending even if the user's `WHEN` was false for every row, so `ALTER TABLE` in that transaction gets 55006. And what a `BEFORE` trigger defers on another shard now follows the statement's own events.

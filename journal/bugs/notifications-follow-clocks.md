@@ -10,6 +10,8 @@
 
 **Cost.** One more round trip for each further statement of a pipeline that may notify, and a byte in each Request.
 
-**Still open.** What one statement sends from several shards at once, or deferred triggers do, is in order only for each shard. A trigger does not know its row's place in the statement, so the rows would have to be written one shard after another. That has not been tried.
+**The rows of one insert.** A row trigger that notifies now gets the cues of one that calls, and an insert of several rows runs as such a statement does. Taking turns at each row is right, but made 1,000 rows take 2.8 s in place of 58 ms. So `pg_notify` [posts](../posts.md) its arguments with its row's number, and the gateway sends them all in order at the end. Turns remain for a trigger that is deferrable, or that has a handler, which could take a notification back. 10 rows took 15 ms in place of 7, and 20,000 took 2.5 s in place of 0.5, on a machine at four times its capacity. An insert of one row only passes two more hidden triggers.
 
-**Test.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements` in `test/sql`. `TestOneStatementNotifiesFromSeveralShards` is expected to fail.
+**Still open.** A `COPY` that runs so is held in the gateway's memory whole, so a large load that works today would get 54000. `pg_notify` in `RETURNING` has no trigger that could count the rows.
+
+**Tests.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements` and `TestAnInsertNotifiesInTheOrderOfItsRows` in `test/sql`. `TestACopyNotifiesFromSeveralShards` is expected to fail.

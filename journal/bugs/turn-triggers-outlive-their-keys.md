@@ -1,6 +1,6 @@
 # The triggers for turns outlive their keys
 
-**The extra row in `pg_trigger` is still open.** Found by a model comparing Sluice with PostgreSQL 15 and the release before turns.
+Found by a model comparing Sluice with PostgreSQL 15 and the release before turns.
 
 **How it showed.** On three shards:
 
@@ -30,4 +30,6 @@ Without `SET CONSTRAINTS` it commits. Two more faults have such a schema:
 
 **Fix.** Only deferrable keys that still exist are named, which ends both errors.
 
-**Test.** `test/sql/testdata/deferred_order.sql`, for the 42809.
+The extra rows must exist, since `SET CONSTRAINTS` finds triggers by `tgconstraint`. Hanging them on a child constraint would only move the row to `pg_constraint`, and row security does not apply to catalogs. So the gateway leaves them out of a statement's `pg_trigger`, by a condition. A subquery would have lost `tableoid`, which pg_dump reads. A view or a function that runs on the shard still sees them, marked `tgisinternal` as all of Sluice's triggers are.
+
+**Test.** `test/sql/testdata/deferred_order.sql`, for the rows and for the 42809.
