@@ -92,23 +92,32 @@ func TestOrderedLocksTouchNoRowBehindAHeldOne(t *testing.T) {
 	c, holder := connect(t), connect(t)
 	c.Run("CREATE TABLE queued (k int PRIMARY KEY); SELECT create_distributed_table('queued', 'k'); INSERT INTO queued SELECT generate_series(1, 40)")
 	defer c.Run("DROP TABLE queued")
-	touchesLater := func(held int) bool {
-		holder.Run("BEGIN; SELECT FROM queued WHERE k = %d FOR UPDATE", held)
-		c.Run(readCommitted)
-		id := c.ID()
-		locked := c.Start("SELECT k FROM queued ORDER BY k FOR UPDATE")
-		connect(t).AwaitBlocked(id)
-		touched := connect(t).Int("SELECT count(*) FROM queued WHERE k > %d AND xmax::text <> '0'", held)
-		holder.Run("ROLLBACK")
-		_, err := locked()
-		testcluster.Check(t, err)
-		c.Run("TRUNCATE queued; INSERT INTO queued SELECT generate_series(1, 40); COMMIT")
-		return touched > 0
+	sharer := connect(t)
+	for _, held := range []struct {
+		row         int
+		lock, share string
+	}{
+		{1, "SELECT FROM queued WHERE k = %d FOR UPDATE", ""},
+		{20, "SELECT FROM queued WHERE k = %d FOR UPDATE", ""},
+		{7, "SAVEPOINT s; DELETE FROM queued WHERE k = %d; RELEASE s", ""},
+		{33, "SELECT FROM queued WHERE k = %d FOR SHARE", "SELECT FROM queued WHERE k = 33 FOR KEY SHARE"},
+	} {
+		for _, query := range []string{"SELECT k FROM queued ORDER BY k FOR UPDATE", "SELECT k FROM queued ORDER BY k LIMIT 39 FOR UPDATE"} {
+			holder.Run("BEGIN; "+held.lock, held.row)
+			sharer.Run("BEGIN; %s; COMMIT", held.share)
+			c.Run(readCommitted)
+			id := c.ID()
+			locked := c.Start("%s", query)
+			sharer.AwaitBlocked(id)
+			if touched := sharer.Int("SELECT count(*) FROM queued WHERE k > %d AND xmax::text <> '0'", held.row); touched > 0 {
+				t.Errorf("%s has locked %d rows behind %+v", query, touched, held)
+			}
+			holder.Run("ROLLBACK")
+			_, err := locked()
+			testcluster.Check(t, err)
+			c.Run("TRUNCATE queued; INSERT INTO queued SELECT generate_series(1, 40); COMMIT")
+		}
 	}
-	if touchesLater(1) {
-		t.Error("it has locked rows behind its first")
-	}
-	testcluster.KnownBug(t, "ordered-lock-makes-others-skip", touchesLater(20))
 }
 
 func TestOrderedLocksOfAQueryWithAVolatileCondition(t *testing.T) {

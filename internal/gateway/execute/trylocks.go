@@ -43,9 +43,21 @@ func (k *claimer) takeTrips(rows []candidate, trips int) bool {
 	return trips == 0
 }
 
-// try locks all of the rows, or none if any is held.
+// seemHeld looks at some rows without locking any.
+func (k *claimer) seemHeld(rows []candidate) (bool, error) {
+	step, held := *k.Lock, new(table)
+	defer k.run.release(k.run.gathered)
+	step.SQL = k.Held
+	err := k.lock(&step, rows, held)
+	return held.rows > 0, err
+}
+
+// try locks all of the rows, or none if any is held. It looks first, since others would skip the rows that it locked in vain.
 func (k *claimer) try(rows []candidate) (bool, error) {
 	const savepoint = "\x00all at once"
+	if held, err := k.seemHeld(rows); held || err != nil {
+		return false, err
+	}
 	t, step, locked, gathered := k.run.env.txn, *k.Lock, new(table), k.run.gathered
 	if err := t.Savepoint(savepoint); err != nil {
 		return false, err
