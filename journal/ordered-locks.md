@@ -18,7 +18,7 @@ Milliseconds for the best of three, at `READ COMMITTED` on four shards of one, w
 | All free: before; after | 7; 4 | 35; 8 | 1,371; 28 |
 | One held | 23; 25 | 56; 26 | 1,204; 39 |
 
-**Costs.** For a moment the query holds later rows, so another's `NOWAIT` or `SKIP LOCKED` can meet a lock that one PostgreSQL would have taken later. Each try is a subtransaction. Queries with stored code or sequences, and those that stored code runs, still go row by row.
+**Costs.** For a moment the query holds later rows, so another's `NOWAIT` or `SKIP LOCKED` can meet a lock that one PostgreSQL would have taken later. A [look before each try](bugs/ordered-lock-makes-others-skip.md) has since made that rare. Each try is a subtransaction. Queries with stored code or sequences, and those that stored code runs, still go row by row.
 
 ## The details at 6a0b8132
 

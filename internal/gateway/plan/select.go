@@ -195,6 +195,8 @@ type tail struct {
 	// Hidden columns, which follow the client's, count -1, -2 and so on.
 	sorted, unique []int
 	hidden         int
+	// listed is set once there is a Claim.
+	listed listedRows
 }
 
 func (t *tail) locate() error {

@@ -55,6 +55,7 @@ type Claim struct {
 	// InOrder says that no row may be locked while an earlier one is waited for. Those who lock in one order rely on that not to deadlock.
 	InOrder bool
 	// NoWait, with InOrder, is the SQL of Lock with NOWAIT. Held is that SQL without its locks, for the rows that seem to be another's.
+	// Its last three columns are a candidate's, with the holder for the second.
 	NoWait, Held string `json:"-"`
 	// OneList says that the rows must all come from one list: the order decides which are returned, or a later list could have a locked row under a new name.
 	OneList bool
