@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,7 +48,7 @@ func ParseServers(dsns []string) (Servers, error) {
 	return servers, nil
 }
 
-// Connect logs in to the first server that answers, starting with number first.
+// Connect logs in to the server of number first, or else to any that answers.
 func (s Servers) Connect(ctx context.Context, first int) (*Conn, error) {
 	session := Session{Servers: s, At: first}
 	err := session.connectAny(ctx)
@@ -94,15 +95,19 @@ func (s *Session) Live() *Conn {
 	return s.conn
 }
 
+// connectAny tries the server in use, and then the others in a random order. In a fixed one, the server
+// that follows a dead one would get that one's share too. See journal/bugs/goodput-falls-after-a-kill.md.
 func (s *Session) connectAny(ctx context.Context) (err error) {
-	for range s.Servers {
-		s.At %= len(s.Servers)
+	order := rand.Perm(len(s.Servers))
+	own := slices.Index(order, s.At%len(s.Servers))
+	order[0], order[own] = order[own], order[0]
+	for _, s.At = range order {
 		if s.conn, err = Connect(ctx, s.Servers[s.At]); err == nil {
 			s.conn.Literal, s.conn.Timeout = s.Literal, s.Timeout
 			return nil
 		}
-		s.At++
 	}
+	s.At = order[0]
 	return err
 }
 
