@@ -16,3 +16,17 @@ func TestRoundsShareOneWaitForExports(t *testing.T) {
 		}
 	}
 }
+
+func TestANewPlannerGoesOnWithTheWait(t *testing.T) {
+	var old, successor Patience
+	old.Round(100 * time.Second)
+	old.Round(112 * time.Second)
+	successor.Resume(5*time.Second, old.Waited(112*time.Second)) // each has its own clock
+	if wait, insists := successor.Round(17 * time.Second); wait != 6*time.Second || !insists {
+		t.Errorf("24 s after the first round, the successor waits for %v, and insists: %v", wait, insists)
+	}
+	successor.End()
+	if wait, insists := successor.Round(20 * time.Second); wait != roundPatience || insists {
+		t.Errorf("the next spread's first round waits for %v, and insists: %v", wait, insists)
+	}
+}

@@ -98,6 +98,7 @@ func (n *node) mux() *link.Mux {
 	link.HandleCall(mux, methodExcuse, n.answerExcuse)
 	link.HandleCall(mux, methodSuccessors, n.answerSuccessors)
 	link.HandleCall(mux, methodMove, n.answerMove)
+	link.HandleCall(mux, methodResume, n.answerResume)
 	link.HandleCall(mux, methodUsage, n.answerUsage)
 	link.HandleCall(mux, methodRelieve, n.answerRelieve)
 	link.HandleCall(mux, methodOffer, n.answerOffer)

@@ -70,6 +70,7 @@ type node struct {
 	renewal   renewal
 	parenting parenting
 	meter     placement.Meter
+	patience  placement.Patience
 	// youth is nil in a shard that the cluster began with.
 	youth atomic.Pointer[youth]
 	// restoring is nil unless the node waits for a restore, or takes part in one.

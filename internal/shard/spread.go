@@ -20,6 +20,7 @@ import (
 const (
 	methodSuccessors = "member.successors"
 	methodMove       = "member.move"
+	methodResume     = "member.resume"
 
 	spreadInterval = 2 * time.Second
 	// askTime bounds the questions of a round.
@@ -40,7 +41,6 @@ func (n *node) spread(ctx context.Context) {
 	var even int64
 	// unevenSince is zero while the spread is even, or this member does not plan.
 	var unevenSince time.Duration
-	var patience placement.Patience
 	var relief placement.Relief
 	var surveyedAt time.Duration
 	for rest(ctx, spreadInterval) {
@@ -61,7 +61,8 @@ func (n *node) spread(ctx context.Context) {
 			even = layout.Revision
 		}
 		if relief.Restrict(shards); layout.Revision == even || placement.Even(shards) {
-			unevenSince, patience = 0, placement.Patience{}
+			unevenSince = 0
+			n.patience.End()
 			continue
 		}
 		unevenSince = cmp.Or(unevenSince, alarm.Now())
@@ -69,10 +70,26 @@ func (n *node) spread(ctx context.Context) {
 		// Moves that only make do without some member would be undone when that is back.
 		if moves := placement.Plan(shards); len(moves) > 0 && (placement.Settles(shards, moves) || alarm.Now() > unevenSince+returnPatience) {
 			var order moveOrder
-			order.Patience, order.Insists = patience.Round(alarm.Now())
-			n.makeMoves(ctx, methodMove, order, placement.FirstRound(shards, moves), addrs)
+			order.Patience, order.Insists = n.patience.Round(alarm.Now())
+			round := placement.FirstRound(shards, moves)
+			n.briefSuccessor(ctx, round, addrs)
+			n.makeMoves(ctx, methodMove, order, round, addrs)
 		}
 	}
+}
+
+// briefSuccessor tells the member that a round makes the planner, if there is one, how long the rounds have waited.
+func (n *node) briefSuccessor(ctx context.Context, round []placement.Move, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	if i := slices.IndexFunc(round, func(m placement.Move) bool { return addrs[m.Shard] == n.peer(n.id.Index).Addr }); i >= 0 {
+		_ = n.dialer.Call(ctx, n.peer(round[i].To).Addr, methodResume, n.patience.Waited(alarm.Now()), &struct{}{}) // or else it waits anew
+	}
+}
+
+func (n *node) answerResume(_ context.Context, waited time.Duration) (none struct{}, _ error) {
+	n.patience.Resume(alarm.Now(), waited)
+	return none, nil
 }
 
 // servedShards returns the shards that have primaries, as if every standby could take over, and the primaries' addresses.
