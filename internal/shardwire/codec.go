@@ -281,12 +281,13 @@ func (Probe) Kind() link.Kind { return KindProbe }
 
 // Append implements link.Message.
 func (m Probe) Append(b []byte) []byte {
-	return appendNumbers(appendAttempt(b, m.Origin), m.Age, m.Round, pack([]*bool{&m.Passed}), uint64(m.Via), m.Kept)
+	return appendNumbers(appendAttempt(b, m.Origin), m.Age, m.Round, pack([]*bool{&m.Passed}), uint64(m.Via), m.Kept, m.Leader.Session, m.Leader.Seq, uint64(m.Shard))
 }
 
 // Decode fills m from payload.
 func (m *Probe) Decode(payload []byte) error {
 	d := decoder{rest: payload}
 	*m = Probe{Origin: d.attempt(), Age: d.number(), Round: d.number(), Passed: d.number() != 0, Via: uint32(d.number()), Kept: d.number()}
+	m.Leader.Session, m.Leader.Seq, m.Shard = d.number(), d.number(), int(d.number())
 	return d.finish()
 }

@@ -146,6 +146,10 @@
 // probe is passed to every stream where X has a Request running. There it goes on to that Request's
 // blockers. Only the youngest in a cycle gets its own probe back.
 //
+// Thousands may queue behind a transaction with precedence, while it waits for hundreds. So it answers the probes
+// that have no Leader with a few searches of its own, as the Leader. The first ordinary waiter that this meets stays its
+// origin. If that comes back to the Leader, it goes on only to the Shard by which it left.
+//
 // A session's advisory locks and its transaction count as one: a probe that either blocks goes on to where the session
 // waits. A session that waits for such a lock has no Request running, and names its blockers itself, by Via.
 package shardwire

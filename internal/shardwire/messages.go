@@ -1,6 +1,7 @@
 package shardwire
 
 import (
+	"math"
 	"time"
 
 	"github.com/sluicedb/sluice/internal/link"
@@ -193,13 +194,21 @@ type Probe struct {
 	Via uint32
 	// Kept is the tick of the oldest snapshot that the waiters on its way keep, or zero.
 	Kept uint64
+	// Leader, unless zero, is the last transaction with precedence that the search has left, and Shard is where that waits.
+	Leader txid.Key
+	Shard  int
 }
+
+// Youngest is the Age of an Origin that is in a Leader's way. No other waiter takes its place.
+const Youngest = math.MaxUint64
 
 // Through returns p as a waiting transaction passes it on. The youngest in a cycle
 // is its victim, so the search goes on as the waiter's own unless that is the older.
 func (p Probe) Through(waiter txid.Attempt, age uint64) Probe {
 	if !Older(age, waiter.Key, p.Age, p.Origin.Key) {
-		p.Origin, p.Age = waiter, age
+		if p.Origin, p.Age = waiter, age; p.Leader != (txid.Key{}) {
+			p.Age = Youngest
+		}
 	}
 	p.Passed = true
 	return p
