@@ -38,6 +38,9 @@ func (s *session) runBatch(trip *trip, i, sent int) error {
 	for from := 0; ; s.counts[replanned]++ {
 		r := &run{sent: sent}
 		r.Batch, r.Alone = trip.plan(i, from, s.gateway.schema), s.cursor == nil
+		if trip.batches[i][from].utility() {
+			s.core.Precede()
+		}
 		if err := s.send(r, trip.batches[i]); err != nil {
 			return err
 		}

@@ -139,7 +139,11 @@ func (c *Core) forward(b *Branch, p shardwire.Probe) {
 			p.Kept = kept
 		}
 	}
-	for _, other := range c.blockers(b) {
+	blockers := c.blockers(b)
+	if i := slices.IndexFunc(blockers, func(other *Branch) bool { return other.txn.work.Attempt == p.Origin }); i >= 0 {
+		blockers = blockers[i : i+1] // the search ends there
+	}
+	for _, other := range blockers {
 		c.sendProbe(other, p)
 	}
 }
@@ -152,6 +156,9 @@ func (c *Core) probed(b *Branch, p shardwire.Probe, via *Branch) {
 	} else if p.Via == 0 {
 		c.urge(b)
 		c.forward(b, p)
+		if p.Age == shardwire.Youngest && p.Origin == b.txn.work.Attempt {
+			c.clearWay(b)
+		}
 	} else if p.Via = 0; via != nil {
 		c.sendProbe(via, p)
 	}

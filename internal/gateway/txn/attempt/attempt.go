@@ -183,6 +183,7 @@ type try struct {
 	savepoints savepoints
 	commit     committer
 	searches   map[search]struct{}
+	merged     merger
 	tables     tableLocks
 	debts      debt.Book
 	// paidEarly says that a debt has had to take its lock before the commit.

@@ -29,6 +29,7 @@ type script struct {
 	ports   []*port
 	hot     debt.HotRows
 	log     []string
+	probes  []shardwire.Probe
 }
 
 func newScript(t *testing.T, level Level) *script {
@@ -85,6 +86,8 @@ func (p *port) Send(m link.Message) {
 			p.script.t.Errorf("shard %d got a Request while another was running", p.stream.Shard)
 		}
 		p.request, text = m, describe(m)
+	case shardwire.Probe:
+		p.script.probes = append(p.script.probes, m)
 	case shardwire.Decision:
 		text = fmt.Sprint("committed=", m.Committed)
 	}
