@@ -21,6 +21,8 @@ const (
 	// come as seldom as the aim allows. See journal/keyed-path.md.
 	garbagePercent = 800
 	memoryEvery    = 250 * time.Millisecond
+	// Collections come too often if they are at most hastyChecks apart, and seldom enough past calmChecks.
+	hastyChecks, calmChecks = 4, 12
 	// A gateway is quiet once it has allocated under quietBytes in each of quietChecks in a row.
 	// That outlasts the time after which idle sessions give back their stacks.
 	quietBytes, quietChecks = 1 << 20, 12
@@ -45,6 +47,7 @@ func limitMemory(ctx context.Context, base uint64, gate *admit.Gate) {
 		{Name: "/memory/classes/metadata/other:bytes"},
 	}
 	var lull lull
+	var headroom headroom
 	var collector collector
 	ticker := time.NewTicker(memoryEvery)
 	defer ticker.Stop()
@@ -56,7 +59,8 @@ func limitMemory(ctx context.Context, base uint64, gate *admit.Gate) {
 		}
 		aim := base + waiterMemory*uint64(max(gate.State().Waiting-fewWaiters, 0))
 		// The share for garbage grows with the excess, so a gateway far past its aim collects as often as any other program.
-		debug.SetMemoryLimit(int64(max(aim, needed+needed/8, 2*needed-min(2*needed, aim*5/4))))
+		limit := max(aim, needed+needed/8, 2*needed-min(2*needed, aim*5/4))
+		debug.SetMemoryLimit(int64(limit + headroom.fit(readHeap().cycles, needed)))
 		if lull.begins() {
 			debug.FreeOSMemory()
 		}
@@ -66,6 +70,30 @@ func limitMemory(ctx context.Context, base uint64, gate *admit.Gate) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// headroom is what the limit gets on top while collections follow each other closely. They would take most of a
+// gateway that has many sessions, or whose heap is in fragments. See journal/bugs/gateway-collects-all-the-time.md.
+type headroom struct {
+	bytes, cycles uint64
+	// checks counts those since the last collection.
+	checks int
+}
+
+// fit takes the count of collections at each check. The result is at most twice what is needed.
+func (h *headroom) fit(cycles, needed uint64) uint64 {
+	h.checks++
+	switch {
+	case cycles != h.cycles && h.checks <= hastyChecks:
+		h.bytes += needed / 8
+	case h.checks > calmChecks:
+		h.bytes -= min(needed/64+1, h.bytes)
+	}
+	if cycles != h.cycles {
+		h.cycles, h.checks = cycles, 0
+	}
+	h.bytes = min(h.bytes, 2*needed)
+	return h.bytes
 }
 
 // lull finds the moment after a busy time, such as a wave of logins, whose garbage would otherwise stay for minutes.
