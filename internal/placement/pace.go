@@ -24,6 +24,22 @@ const busyDisk = 30 * time.Millisecond
 // net leaves out what a busy processor and disk explain, generously: the load would follow the primary.
 func (p Pace) net() time.Duration { return p.total() - 4*p.Queueing - min(p.Disk, busyDisk) }
 
+// A node is starved if it uses starvedLoad of a processor, and waits for one for longer still.
+// A sound disk then seems to take up to starvedDisk more. See journal/bugs/overload-passes-for-a-slow-disk.md.
+const (
+	starvedLoad = 0.1
+	starvedDisk = 120 * time.Millisecond
+)
+
+// Unloaded leaves out what the node's own load adds to a write, which waits for a processor after each of its steps.
+// It takes how many of the node's threads have been running, and waiting to run.
+func (p Pace) Unloaded(running, waiting float64) Pace {
+	if running >= starvedLoad && waiting > running {
+		p.Disk = max(p.Disk-starvedDisk, 0)
+	}
+	return p
+}
+
 // MaybeSlow reports whether any standby could be quick enough for MuchSlowerThan, with the queueing of a better round.
 func (p Pace) MaybeSlow() bool { return Pace{Network: p.Network, Disk: p.Disk}.MuchSlowerThan(Pace{}) }
 

@@ -47,7 +47,7 @@ func (n *node) watchPace(ctx context.Context) {
 			continue
 		}
 		measured = alarm.Now()
-		own := n.pace(ctx)
+		own := n.ownPace(ctx)
 		if !own.MaybeSlow() || crowdsItself() || log.IsCrowded() || !n.bothStandbysFollow() {
 			slow = slowness{}
 			continue
@@ -98,7 +98,7 @@ func crowdsItself() bool {
 // staysSlow measures once more, with no results being streamed. Pings queue behind those, and would do so on any member.
 func (n *node) staysSlow(ctx context.Context, own, theirs placement.Pace) bool {
 	defer n.service.Hush()()
-	return alarm.Sleep(ctx, drainTime+2*own.Network) && n.pace(ctx).MuchSlowerThan(theirs)
+	return alarm.Sleep(ctx, drainTime+2*own.Network) && n.ownPace(ctx).MuchSlowerThan(theirs)
 }
 
 func (n *node) makeWay(ctx context.Context, to int, own, theirs placement.Pace) {
@@ -134,6 +134,12 @@ func (n *node) answerOffer(ctx context.Context, _ struct{}) (placement.Pace, err
 		return placement.Pace{}, errors.New("this member has been in trouble lately")
 	}
 	return n.pace(ctx), nil
+}
+
+// ownPace is a primary's, to be compared with those of nodes that have little to do.
+func (n *node) ownPace(ctx context.Context) placement.Pace {
+	load := cores.Latest()
+	return n.pace(ctx).Unloaded(load.Running, load.Waiting)
 }
 
 func (n *node) pace(ctx context.Context) placement.Pace {
