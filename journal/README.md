@@ -146,6 +146,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and how far is the limit? |
 | | [time-at-full-size](time-at-full-size.md) | Where does it go today, beside 4b03981b on the same machines? |
 | | [far-machines](far-machines.md) | What does each lever gain at full size, and why do processors idle there? |
+| | [limits](limits.md) | Does the whole cluster stay usable under overload, faults and migrations? |
 | | [growth](growth.md) | What grows as gateways × shards, or as shards × shards? |
 | | [observing](observing.md) | How is every statement timed at almost no cost? |
 | | [compared-copies](compared-copies.md) | What keeps a reference table's copies equal when the planner is wrong? |

@@ -12,6 +12,6 @@ A trial had the planner itself wait between rounds. But it sees only the transac
 
 **Cost.** A primary that waits makes up to three checkpoints in place of one.
 
-**What is left** (`new-planner-waits-anew`). Shard 0's primary plans, and its successor begins the 30 s anew. On an overloaded machine, nine shards were even after 41 s in one run. In another, one move was still missing after 50 s. Its log was not kept, so that cause is a guess.
+**A new planner.** Shard 0's primary plans, and its successor began the 30 s anew. It is now told how long the rounds have waited, unless a failover made it the planner. On an overloaded machine, nine shards were even after 41 s in one run. In another, one move was still missing after 50 s. Its log was not kept, so that cause is a guess.
 
-**Test.** `TestRoundsShareOneWaitForExports`.
+**Tests.** `TestRoundsShareOneWaitForExports` and `TestANewPlannerGoesOnWithTheWait`.

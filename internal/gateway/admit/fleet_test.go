@@ -88,3 +88,29 @@ func TestManyGatewaysRefuseNothingBelowCapacity(t *testing.T) {
 		t.Error("some were refused")
 	}
 }
+
+// Each waiter keeps a session, and a client whose sessions are all busy builds a backlog that no gateway sees.
+func TestRefusalsKeepFewWaitingBeforeManyShards(t *testing.T) {
+	const shards = 64
+	simulate(t, shards, func(t *testing.T, w *world) {
+		g := w.gate
+		g.ShareWith(func() int { return 12 })
+		g.SetDistance(func() bool { return true })
+		g.fitBounds()
+		g.shedding.beginSpell()
+		g.allowance = 1 << 20
+		places := make([]Place, 40*shards)
+		for i := range places {
+			l := g.machineOf(i % shards)
+			l.congested = memory
+			l.shed(&g.shedding, g.maxDelay, 0)
+			g.Enter(&places[i], i%shards, New)
+		}
+		if waiting := g.State().Waiting; waiting == 0 || waiting > crowd/2 {
+			t.Errorf("%d wait", waiting)
+		}
+		for i := range places {
+			places[i].Leave()
+		}
+	})
+}

@@ -14,6 +14,9 @@ const (
 	shortestLifetime, lifetime = 4, 40
 	// strainLag is after how many intervals a new load shows in the strain.
 	strainLag = 8
+	// shortest may always wait in a line. A gateway has a hundred lines, and with more they would keep the
+	// sessions that its clients need to work a backlog off. See journal/bugs/short-queues-keep-all-sessions.md.
+	shortest = 2
 )
 
 // tick moves the window by what has been reported, and admits or refuses those that wait. It adds the rest to the demand.
@@ -84,7 +87,7 @@ func (l *line) age() {
 
 // shed refuses the overdue, and chooses the end of the queue from which the rest are served.
 func (l *line) shed(s *shedding, delay time.Duration, arrived float64) {
-	l.short = max(int(l.capacity*s.delay/4), l.floor)
+	l.short = max(int(l.capacity*s.delay/4), shortest)
 	for s.phase == refusing && (len(l.queue) > 2*l.short || l.overdue(delay)) || s.crowded && l.overdue(longestWait*delay) {
 		if !l.refuse(l.queue[0]) {
 			break
