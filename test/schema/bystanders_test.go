@@ -68,3 +68,13 @@ func TestALockBesideAWriteThatLeavesItsForeignKeyAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfColumnsPassesALockOnAViewsOtherTable(t *testing.T) {
+	s, locker := withOrders(t)
+	s.RunEach("CREATE TABLE prices (k int, price int)", "SELECT create_distributed_table('prices', 'k')", "INSERT INTO prices SELECT k, 2 FROM t",
+		"CREATE VIEW turnover AS SELECT sum(p.price) FROM t JOIN prices p ON p.k = t.k WHERE EXISTS (SELECT FROM t other WHERE other.k = 21 - t.k)")
+	locker.Run("BEGIN; LOCK prices")
+	s.RunEach("SET lock_timeout = '30s'", "ALTER TABLE t ADD price int", "ALTER TABLE t DROP v")
+	locker.Run("COMMIT")
+	s.Want("40", "TABLE turnover")
+}

@@ -181,3 +181,13 @@ func TestLockOfATemporaryTable(t *testing.T) {
 	s.Want("0", "SELECT sum(v) FROM t")
 	s.Run("COMMIT")
 }
+
+func TestATemporaryTableThatWasNotMadeLetsItsTransactionCommit(t *testing.T) {
+	s, other := withOrders(t)
+	for k := 1; k <= 6; k++ { // so that other shards than 0 would be the home
+		s.Run("BEGIN; UPDATE t SET v = v + 1 WHERE k = %d; SAVEPOINT s", k)
+		s.Fails("22P02", "CREATE TEMP TABLE never (n int DEFAULT 'one') ON COMMIT DROP")
+		s.RunEach("ROLLBACK TO s", "UPDATE t SET v = v + 1", "COMMIT")
+	}
+	other.Want("126", "SELECT sum(v) FROM t")
+}

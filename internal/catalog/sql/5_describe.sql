@@ -375,6 +375,8 @@ END $$;
 
 -- The keys of the objects whose queries and expressions may use some row types, however indirectly. How PostgreSQL prints those depends
 -- on all of the types' columns: lists of aliases and rows go by position, and a name in USING gets aliases once it is ambiguous.
+-- Printing a view locks all its tables, so one that has only columns by their names is left out. Its tree then has no USING, alias of a join,
+-- list of aliases, function in FROM, whole row or escaped name, and it does not depend on one of those types.
 CREATE FUNCTION pg_sluice.users_of_rows(types oid[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(WITH RECURSIVE users (class, id) AS (
@@ -384,7 +386,10 @@ BEGIN
       WHEN 'pg_proc'::regclass THEN 'f' || id
       WHEN 'pg_type'::regclass THEN 't' || (SELECT oid FROM pg_type WHERE oid = id AND typtype = 'd')
       WHEN 'pg_class'::regclass THEN 'r' || (SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = id), oid) FROM pg_class WHERE oid = id AND relkind IN ('r', 'p', 'i', 'I'))
-      WHEN 'pg_rewrite'::regclass THEN 'r' || (SELECT ev_class FROM pg_rewrite WHERE oid = id)
+      WHEN 'pg_rewrite'::regclass THEN 'r' || (SELECT ev_class FROM pg_rewrite rule WHERE oid = id AND (ev_type <> '1'
+        OR ev_action::text ~ ':usingClause [(]|[}] :rtindex |:alias [{]ALIAS [^}]* :colnames [(]|:rtekind 3 |:varattno 0 |[{]ROWEXPR' OR strpos(ev_action::text, chr(92)) > 0
+        OR EXISTS (SELECT FROM pg_depend JOIN users used ON (used.class, used.id) = (refclassid, refobjid)
+          WHERE (classid, objid) = ('pg_rewrite'::regclass, rule.oid) AND refclassid <> 'pg_class'::regclass)))
       WHEN 'pg_policy'::regclass THEN 'r' || (SELECT polrelid FROM pg_policy WHERE oid = id)
       WHEN 'pg_attrdef'::regclass THEN 'r' || (SELECT adrelid FROM pg_attrdef WHERE oid = id)
       WHEN 'pg_trigger'::regclass THEN 'r' || (SELECT tgrelid FROM pg_trigger WHERE oid = id AND NOT tgisinternal AND tgqual IS NOT NULL)

@@ -70,6 +70,8 @@ type Result struct {
 	Postponed bool
 	// Locks are those that it added on tables. They are set after an error too.
 	Locks []Lock
+	// Temporary says that it has touched a temporary table, even if it then failed. PostgreSQL cannot prepare such a transaction.
+	Temporary bool
 }
 
 // Runner runs DDL for all of a gateway's sessions.
@@ -117,10 +119,10 @@ func (r *Runner) Run(s Statement) (Result, error) {
 	}
 	if err != nil {
 		_, untold := c.shelf.tell(c.lastWords, c.tellClient)
-		return Result{Locks: c.took}, cmp.Or(untold, err)
+		return Result{Locks: c.took, Temporary: c.temporary}, cmp.Or(untold, err)
 	}
 	rows, err := c.shelf.tell(c.messages, c.tellClient)
-	return Result{Messages: append(rows, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took}, err
+	return Result{Messages: append(rows, c.tag...), Catalog: c.after, Dropped: c.dropped, Postponed: c.postponed, Locks: c.took, Temporary: c.temporary}, err
 }
 
 func (c *change) run() error {

@@ -108,8 +108,16 @@ func (l *Listener) subscribe(channels []string) {
 }
 
 func (l *Listener) keep(channels []string) {
+	// This follows each of a session's batches, and holds up all listeners.
+	if slices.EqualFunc(l.places, channels, func(p *place, name string) bool { return p.name == name }) {
+		return
+	}
+	kept := make(map[string]bool, len(channels))
+	for _, name := range channels {
+		kept[name] = true
+	}
 	l.places = slices.DeleteFunc(l.places, func(p *place) bool {
-		if slices.Contains(channels, p.name) {
+		if kept[p.name] {
 			return false
 		}
 		if delete(p.places, l); len(p.places) == 0 {

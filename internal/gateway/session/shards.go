@@ -221,6 +221,7 @@ func (s *session) runDDL(st *step, d *plan.DDL, alone bool) error {
 	}
 	before := s.tx.private
 	result, err := s.server.ddl.Run(statement)
+	s.tx.temporary = s.tx.temporary || result.Temporary
 	s.replay.ahead.note(result.Locks, s.txn.HasSnapshot())
 	if s.tx.private = before; err != nil {
 		s.adopt()

@@ -58,3 +58,16 @@ CREATE VIEW narrow AS SELECT order_id, amount FROM items
 CREATE VIEW above AS SELECT name, sum(amount) FROM narrow JOIN orders USING (order_id) JOIN customers USING (customer_id) GROUP BY name
 CREATE OR REPLACE VIEW narrow AS SELECT order_id, amount, 0 AS customer_id FROM items
 TABLE above
+
+-- A join's alias, a whole row and a constant go by all columns too. A view that only names columns needs no new text.
+CREATE TABLE lefts (k int, a int)
+CREATE TABLE rights (id int, b int)
+sluice: SELECT create_distributed_table('lefts', 'k'), create_distributed_table('rights', 'b')
+INSERT INTO lefts SELECT g, g FROM generate_series(1, 9) g
+INSERT INTO rights SELECT g, 10 * g FROM generate_series(1, 9) g
+CREATE VIEW joined AS SELECT sum(j.b) FROM (lefts JOIN rights ON k = id) j
+CREATE VIEW whole AS SELECT count(DISTINCT l) FROM lefts l JOIN rights ON k = id
+CREATE VIEW named AS SELECT sum(b) FROM lefts JOIN rights ON k = id WHERE EXISTS (SELECT FROM lefts WHERE a * 10 < b)
+CREATE VIEW outer_name AS SELECT sum(b) FROM rights WHERE EXISTS (SELECT FROM lefts WHERE a * 10 < b)
+ALTER TABLE lefts ADD b int DEFAULT 1, ADD id int DEFAULT 0
+SELECT * FROM joined, whole, named, outer_name
