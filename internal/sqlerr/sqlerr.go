@@ -7,6 +7,7 @@ package sqlerr
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -77,4 +78,16 @@ func Append(b []byte, e *Error) []byte {
 		return Append(b, New(e.Code, "%v", err))
 	}
 	return out
+}
+
+// Clip cuts the long texts of the Error within err, if any, once it has been reported. Whoever still has it needs only its kind.
+func Clip(err error) {
+	const kept = 4 << 10
+	if e, ok := errors.AsType[*Error](err); ok {
+		for _, text := range []*string{&e.Message, &e.Detail, &e.Hint, &e.Where, &e.InternalQuery} {
+			if len(*text) > kept {
+				*text = strings.Clone(strings.ToValidUTF8((*text)[:kept], ""))
+			}
+		}
+	}
 }

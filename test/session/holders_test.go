@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -244,4 +245,19 @@ func TestAnErrorThatIsLargerThanTheSpill(t *testing.T) {
 		}
 		s.Want("1", "select 1")
 	}
+}
+
+func TestLongRowsOfCopyCountAmongLongMessages(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1, GatewayFlags: []string{"--max-message-size=4MiB"}})
+	s := c.Session(t, 0)
+	s.Run("create table notes (id int, body text); select create_distributed_table('notes', 'id')")
+	load := func(rows, megabytes int) error {
+		_, err := s.PgConn().CopyFrom(t.Context(), strings.NewReader(strings.Repeat("1,"+strings.Repeat("x", megabytes<<20)+"\n", rows)), "copy notes from stdin csv")
+		return err
+	}
+	for range 2 {
+		testcluster.WantError(t, load(1, 9), "53200")
+		testcluster.Check(t, load(3, 3))
+	}
+	s.Want("6", "select count(*) from notes")
 }

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"bytes"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
@@ -86,5 +88,29 @@ func TestIdleSessionsAreSmall(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOpenTransactionsKeepNoParameters(t *testing.T) {
+	const sessions, size = 10, 4 << 20
+	setup := connect(t, 0)
+	setup.Run("create table uploads (id int primary key, sum text); select create_distributed_table('uploads', 'id')")
+	defer setup.Run("drop table uploads")
+	value := bytes.Repeat([]byte{'x'}, size)
+	before, _ := memory(t)
+	for i := range sessions {
+		s := connect(t, 1)
+		s.Run("begin")
+		defer s.Run("rollback")
+		for _, sql := range []string{"insert into uploads values ($1, md5($2))", "select md5($2) from uploads where id = $1"} {
+			testcluster.Check(t, s.PgConn().ExecParams(t.Context(), sql, [][]byte{fmt.Append(nil, i), value}, nil, nil, nil).Read().Err)
+		}
+		if i%2 == 0 {
+			s.Run("insert into uploads values (%d, md5('%s'))", sessions+i, value)
+			s.Fails("22P02", fmt.Sprintf("savepoint s; select '%s'::int", value))
+		}
+	}
+	if after, _ := memory(t); after-before > sessions*size/4 {
+		t.Errorf("they keep %.0f MiB", (after-before)/(1<<20))
 	}
 }

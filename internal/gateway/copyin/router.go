@@ -30,6 +30,8 @@ const (
 	chunkSize = 64 << 10
 	// smallInput is how much is kept back at first, so that a small COPY involves only the shards that get rows.
 	smallInput = 1 << 20
+	// A row from longRow on counts toward the gateway's limit, and its buffers are not kept for the next.
+	longRow = 2 * smallInput
 )
 
 // Target runs COPY statements, and computes what only PostgreSQL can.
@@ -81,6 +83,8 @@ type Config struct {
 	Checked []int
 	// Routed, unless nil, is told the shard of each row in turn.
 	Routed func(shard int)
+	// Charge, unless nil, may refuse the memory for a long row. A negative number gives that back.
+	Charge func(bytes int64) *sqlerr.Error
 }
 
 // Router takes the input of one COPY, in pieces of any size. After an error it must not be used, except for Locate.
@@ -93,6 +97,7 @@ type Router struct {
 	// partial is input that does not yet make a row. It is scanned again once it reaches rescanAt bytes.
 	partial  []byte
 	rescanAt int
+	charged  int64
 	line     int64
 	sent     int64
 	// header starts each shard's input in every round.
@@ -151,6 +156,9 @@ func unconvertible(what string) error {
 // Write takes the next piece of input.
 func (r *Router) Write(data []byte) error {
 	if len(r.partial) > 0 {
+		if err := r.charge(len(r.partial) + len(data)); err != nil {
+			return r.reject(err, r.line+1)
+		}
 		if r.partial = append(r.partial, data...); len(r.partial) < r.rescanAt {
 			return nil
 		}
@@ -160,9 +168,37 @@ func (r *Router) Write(data []byte) error {
 	if len(rest) > MaxRow {
 		return r.reject(sqlerr.New(sqlerr.CodeLimit, "a row of COPY input is longer than %d bytes", MaxRow), r.line+1)
 	}
+	if len(rest) < len(data) && cap(r.partial) > longRow {
+		r.partial = nil
+	}
 	// Waiting for twice as much keeps the work on a long row linear.
 	r.partial, r.rescanAt = append(r.partial[:0], rest...), min(2*len(rest), MaxRow)
+	if refusal := r.charge(len(rest)); refusal != nil && err == nil {
+		return r.reject(refusal, r.line+1)
+	}
 	return err
+}
+
+// charge pays for so much input that makes no row yet, and for its copy on the way to a shard.
+func (r *Router) charge(size int) *sqlerr.Error {
+	wanted := 2 * int64(size)
+	if size < longRow {
+		wanted = 0
+	}
+	if wanted == r.charged || r.config.Charge == nil {
+		return nil
+	}
+	err := r.config.Charge(wanted - r.charged)
+	if err == nil {
+		r.charged = wanted
+	}
+	return err
+}
+
+// Release gives back what was charged. It follows Close, or an error.
+func (r *Router) Release() {
+	r.partial = nil
+	_ = r.charge(0) // giving back never fails
 }
 
 // Close ends the input and the last round.
@@ -375,6 +411,8 @@ func (r *Router) flush(shard int) error {
 	data := l.data
 	if l.data = l.data[:0]; len(data) == 0 {
 		return nil
+	} else if len(data) > longRow {
+		l.data = nil
 	}
 	return r.target.Write(shard, data)
 }

@@ -168,6 +168,7 @@ func (c *copyIn) planRouting(j *job) (err error) {
 			return err
 		}
 	}
+	config.Charge = c.run.env.Host.Charge
 	c.router, err = copyin.NewRouter(config, c)
 	return err
 }
@@ -257,6 +258,7 @@ func (c *copyIn) Next() ([]byte, error) {
 func (c *copyIn) copyAll() error {
 	if c.router != nil {
 		defer c.sight.dropStage()
+		defer c.router.Release()
 		err := c.pump(c.router.Write, c.router.Close)
 		if err == nil {
 			err = c.endSight()

@@ -31,6 +31,7 @@ import (
 	"github.com/sluicedb/sluice/internal/gateway/shards"
 	"github.com/sluicedb/sluice/internal/gateway/txn"
 	"github.com/sluicedb/sluice/internal/shardwire"
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // Executor holds what a gateway's sessions share.
@@ -123,6 +124,8 @@ type Host interface {
 	Notify(messages []byte) error
 	// Stage returns an empty queue, which counts toward the gateway's budget of memory and disk until the caller empties it.
 	Stage() *boundary.Queue
+	// Charge counts memory among the gateway's long messages, or refuses. A negative number gives it back.
+	Charge(bytes int64) *sqlerr.Error
 	// View returns the rows of one of the gateway's views, as a JSON array of objects. Role, unless empty, stands in for the session's.
 	View(name, role string) ([]byte, error)
 	// AdvisoryLock takes or releases a session-level lock amid a statement, whose shards env can ask. It may also return a warning.

@@ -87,6 +87,9 @@ func (h host) Notify(messages []byte) error {
 // Stage implements execute.Host.
 func (h host) Stage() *boundary.Queue { return new(h.server.config.Budget.NewQueue()) }
 
+// Charge implements execute.Host.
+func (h host) Charge(bytes int64) *sqlerr.Error { return h.server.reading.Charge(bytes) }
+
 // KeptNotices implements execute.Host.
 func (h host) KeptNotices() ([]byte, error) {
 	notices := &h.work.notices

@@ -233,6 +233,7 @@ func (s *session) endBatch(ready bool) {
 	}
 	s.work.release()
 	s.work = nil
+	s.shedArguments()
 	s.reader.Settle()
 	s.server.holds.Release(&s.share)
 	if !slices.ContainsFunc(s.portals, func(p *portal) bool { return p.rows.run != nil }) {

@@ -120,6 +120,15 @@ func (s *session) portal(name []byte) *portal {
 	return nil
 }
 
+// shedArguments frees large ones once the unnamed portal has run. That lasts as long as its transaction, and nothing can start it again.
+func (s *session) shedArguments() {
+	const large = 4 << 10
+	if p := s.portal(nil); p != nil && len(p.bind) >= large && p.started && !p.busy() {
+		p.formats, p.carried = slices.Clone(p.formats), slices.Clone(p.carried)
+		p.bind = textBind(nil, p.formats)
+	}
+}
+
 func (s *session) findPortal(noun string, name []byte) (*portal, error) {
 	if p := s.portal(name); p != nil {
 		return p, nil

@@ -269,7 +269,7 @@ func (s *session) recover(cause error) error {
 		}
 		err = s.tellError(report)
 	}
-	if err != nil {
+	if sqlerr.Clip(cause); err != nil {
 		return fatal{sqlerr.From(err)}
 	}
 	s.executed = max(s.executed, s.stopwatch.statement) // a replay may have stopped short

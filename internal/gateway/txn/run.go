@@ -234,6 +234,11 @@ func (r *Run) Close() (err error) {
 	for i := range r.results {
 		r.results[i].takeBack()
 	}
+	if r.core.IsHeavy() {
+		r.txn.mu.Lock()
+		defer r.txn.mu.Unlock()
+		r.txn.core.Shed(&r.core)
+	}
 	return err
 }
 

@@ -38,6 +38,15 @@ type Limits struct {
 	used atomic.Int64
 }
 
+// Charge counts more bytes toward the Total, unless they would pass it. A negative number gives some back.
+func (l *Limits) Charge(bytes int64) *sqlerr.Error {
+	if l.used.Add(bytes) > l.Total && bytes > 0 {
+		l.used.Add(-bytes)
+		return sqlerr.New("53200", "the gateway has no memory left for long messages")
+	}
+	return nil
+}
+
 // Refused reports a message that was read to its end and dropped. The stream can go on.
 type Refused struct {
 	Type   byte
@@ -146,9 +155,8 @@ func (r *Reader) makeRoom(size int) *sqlerr.Error {
 		for grown > growth*int64(have) {
 			grown = (grown + growth - 1) / growth
 		}
-		if r.limits.used.Add(grown) > r.limits.Total {
-			r.limits.used.Add(-grown)
-			return sqlerr.New("53200", "the gateway has no memory left for long messages")
+		if err := r.limits.Charge(grown); err != nil {
+			return err
 		}
 		r.moveTo(make([]byte, grown))
 		r.dropRunning()

@@ -216,6 +216,38 @@ func (r *Run) Following(i int) int { return r.parts[i].next }
 
 func (r *Run) statements() []Statement { return r.Statements[r.wave.from:r.wave.to] }
 
+// heavy is from how many bytes a statement's text and values are not left to the end of its transaction.
+const heavy = 4 << 10
+
+func isHeavy(s *shardwire.Statement) bool { return len(s.SQL)+len(s.Bind) >= heavy }
+
+// IsHeavy reports whether Shed would free anything.
+func (r *Run) IsHeavy() bool {
+	for i := range r.Statements {
+		if isHeavy(&r.Statements[i].Statement) {
+			return true
+		}
+	}
+	return false
+}
+
+// Shed lets go of the texts and values of a Run that has been closed. Its calls stay with their branches until the commit.
+func (a *Attempt) Shed(r *Run) {
+	if a.commit.begun() || slices.ContainsFunc(r.parts, func(p part) bool { return p.call != nil && !p.call.Finished() }) {
+		return
+	}
+	r.Statements = slices.Clone(r.Statements) // they are the caller's
+	for i, p := range r.parts {
+		r.Statements[i].SQL, r.Statements[i].Bind = "", nil
+		if c := p.call; c != nil && i == c.First {
+			c.oneStatement[0].SQL, c.oneStatement[0].Bind = "", nil
+			for k := range c.request.Statements {
+				c.request.Statements[k].SQL, c.request.Statements[k].Bind = "", nil
+			}
+		}
+	}
+}
+
 // Send starts a Run that has statements.
 func (a *Attempt) Send(r *Run) error {
 	a.trips++
