@@ -140,6 +140,8 @@ const (
 	Sifted
 	// Flat runs code that is all known, and has no handler. So that begins no subtransaction.
 	Flat
+	// Stores is the exception: it says that its code may store what is in no table, such as a large object.
+	Stores
 )
 
 // Has reports whether c has all of other.

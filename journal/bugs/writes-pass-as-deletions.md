@@ -10,6 +10,6 @@
 
 **Cost.** A `DELETE` can get 53100 if an insert was sent with it.
 
-**What is left.** A user's function that writes only large objects is not refused, though it is stopped as any long writer is. Deletions are now [stopped by what they take](audited-delete-fills-disks.md).
+**Later.** A user's function that wrote only large objects was not refused, since it writes no table. The planner now tells the shard of those too, and of notifications, which are stored as rows. Deletions are now [stopped by what they take](audited-delete-fills-disks.md).
 
 **Tests.** `TestSpentDisksTakeOnlyWhatFreesThem`, `TestNoHandoverAmongSpentDisks`.

@@ -99,6 +99,7 @@ func TestSortsTogetherLeaveTheReserve(t *testing.T) {
 func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	d := startOnSmallDisks(t, 600, "--max-wal-mb=32")
 	d.RunEach("CREATE TABLE users (id int PRIMARY KEY, mail text UNIQUE)", "SELECT create_distributed_table('users', 'id')", "INSERT INTO users VALUES (1, 'a'), (2, 'b')",
+		"CREATE FUNCTION attach() RETURNS oid LANGUAGE plpgsql AS $$BEGIN RETURN lo_from_bytea(0, 'x'); END$$",
 		"SELECT lo_create(7)", "CREATE FUNCTION buy() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO orders VALUES (1); END'", "CREATE TABLE report AS "+fmt.Sprintf(wideRows, 60000))
 	for _, member := range d.members {
 		// The filler keeps the disk's size, and so its reserve.
@@ -109,7 +110,7 @@ func TestSpentDisksTakeOnlyWhatFreesThem(t *testing.T) {
 	}
 	d.awaitRefusal("INSERT INTO orders VALUES (1)")
 	for _, sql := range []string{
-		"SELECT buy()", "SELECT lo_from_bytea(0, 'x')", "EXPLAIN ANALYZE INSERT INTO orders VALUES (1)",
+		"SELECT buy()", "SELECT attach()", "SELECT lo_from_bytea(0, 'x')", "EXPLAIN ANALYZE INSERT INTO orders VALUES (1)",
 		"WITH d AS (DELETE FROM orders WHERE id = 0) UPDATE orders SET id = 2", "DELETE FROM orders WHERE id = 0; INSERT INTO orders VALUES (1)",
 	} {
 		d.Fails("53100", sql)

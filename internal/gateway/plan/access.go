@@ -209,8 +209,8 @@ func (a *analysis) tablesAccess() shardwire.Access {
 	access := shardwire.Access{
 		Code:      cmp.Or(shardwire.If(r.Folds, shardwire.Folds), shardwire.If(!r.Code, shardwire.NoCode)),
 		Sequences: shardwire.If(r.Draws, shardwire.Draws) | shardwire.If(r.Recalls, shardwire.Recalls) | shardwire.If(r.RecallsShared, shardwire.Forgets),
-		Care:      shardwire.If(!r.Traces, shardwire.Traceless),
 		Waits:     shardwire.If(r.SetsConstraints, shardwire.Settles),
+		Care:      shardwire.If(!r.Traces, shardwire.Traceless) | shardwire.If(r.Stores && r.Code, shardwire.Stores),
 	}
 	sets := map[catalog.Touch]*shardwire.Tables{
 		catalog.Reads: &access.Reads, catalog.Writes: &access.Writes, catalog.Locks: &access.Locks, catalog.Refers: &access.Refers,

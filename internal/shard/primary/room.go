@@ -73,7 +73,7 @@ func addsData(s shardwire.Statement) bool {
 }
 
 func codeWrites(s shardwire.Statement) bool {
-	return s.Effect == shardwire.RunsCode && s.Access.Writes != ""
+	return s.Effect == shardwire.RunsCode && (s.Access.Writes != "" || s.Access.Care.Has(shardwire.Stores))
 }
 
 // takesRoom also leaves out the steps that come with a deletion. A client's insert may share its Request too.
