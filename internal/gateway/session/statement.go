@@ -378,6 +378,7 @@ func (st *statement) locate(err error) error {
 	if !ok || e.Position == 0 && (st.shape == nil || !inParameter(e)) {
 		return err
 	}
+	defer sqlerr.Clip(e) // the client gets the copy, and the failed call keeps this
 	if st.shape != nil {
 		e = st.shape.Restore(e)
 	}
