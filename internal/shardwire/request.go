@@ -265,6 +265,8 @@ const (
 	Unladen
 	// Brief, with Orders, gives the Turns back once the branch's next write has its rows.
 	Brief
+	// Mends marks the work that follows a loss of commits. Until that is done, the shard serves no other role's.
+	Mends
 )
 
 // Has reports whether any of the given flags is set.
