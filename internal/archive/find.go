@@ -47,8 +47,46 @@ func (d Dir) Find(moment time.Time) (Point, error) {
 			Stamp(moment), Stamp(s.best.from.Time), Stamp(s.down.from.Time))
 	case s.best.to == nil && noLatest != nil:
 		return Point{}, noLatest
+	case s.best.from.Time.Equal(moment):
+		return s.best.from, nil
 	}
-	return s.best.from, nil
+	postdated, err := d.lastPostdated(moment, s.best.from)
+	if err == nil && postdated != nil {
+		err = fmt.Errorf("a clock has gone back under an earlier release, so %s can mean any point from %s to %s: give one of those times",
+			Stamp(moment), Stamp(s.best.from.Time), Stamp(postdated.Time))
+	}
+	return s.best.from, err
+}
+
+// lastPostdated returns a point that bears a later time than a moment, and may have been made before it. Once the clock had gone back, releases up
+// to 0.5.0 dated each point a microsecond after the last. The ticks since the first point tell how early it can have been, since stops only add time.
+func (d Dir) lastPostdated(moment time.Time, found Point) (last *Point, err error) {
+	files, err := d.pointFiles()
+	if files = slices.DeleteFunc(files, func(name string) bool { return eraOf(name) > 0 }); err != nil || found.Era > 0 || len(files) == 0 {
+		return nil, err
+	}
+	oldest, err := d.readPoints(files[0])
+	if err != nil {
+		return nil, err
+	}
+	origin := append(oldest, found)[0]
+	later, _ := slices.BinarySearch(files, fileName(0, found.Time.Add(1)))
+	for _, name := range files[max(later-1, 0):] {
+		points, err := d.readPoints(name)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range points {
+			switch {
+			case !p.Time.After(moment):
+			case p.Resumes, origin.Time.Add(p.elapsed() - origin.elapsed()).After(moment.Add(tickSlack)): // only later releases mark a term
+				return last, nil
+			case p.Time.Sub(p.Previous) == time.Microsecond:
+				last = &p
+			}
+		}
+	}
+	return last, nil
 }
 
 // step leads from a point to the next that was read, if any.

@@ -10,6 +10,8 @@
 
 A stop in the middle of an archive looks like a slow clock that was set right, for which the old answer is the right one. So the first point of each of shard 0's terms now says that the cluster may have been down before it.
 
-**Left.** Releases up to 0.5.0 dated each point after the last, so the points that follow a fast clock bear its time, and a restore to an earlier moment misses them. `TestAnOldArchiveOfAClockThatWasFast` in `test/backup` shows it.
+**Old archives.** Releases up to 0.5.0 dated each point after the last, so the points that follow a fast clock bear its time, and a restore to an earlier moment missed them. Taking each change of shard 0's timeline for a stop would not help, since those points lie after the moment, and so do not pass it.
 
-Taking each change of shard 0's timeline for a stop would not help, since those points lie after the moment, and so do not pass it. They can be recognised, being a microsecond apart, but only by reading all later points. And if a stop follows, nothing says how far the clock had gone back, so every earlier moment would have to be refused. Such points expire with `--archive-keep`.
+They can be recognised, being a microsecond apart. We first thought that this took reading all later points, and refusing every earlier moment. But stops only add time, so the ticks since the archive's first point tell how early a point can have been made. `Find` reads on only while that is before the moment, which is for as long as the cluster has been down in all. If it meets such a point, it refuses and names both ends. A later release's mark of a term ends the search.
+
+Dating them anew by the ticks would give an answer in place of a refusal, but a wrong one if the cluster had been down. A restore reads two more files of points. `TestAnOldArchiveOfAClockThatWasFast` in `test/backup`.

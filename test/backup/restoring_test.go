@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,5 +87,13 @@ func TestAnOldArchiveOfAClockThatWasFast(t *testing.T) {
 	testcluster.Check(t, os.WriteFile(filepath.Join(dir, "points", "20270101T120000.000000000Z.WRITER"), file, 0o600))
 	testcluster.Check(t, os.WriteFile(filepath.Join(dir, "latest"), line, 0o600))
 	found, err := archive.Dir(dir).Find(noon.Add(time.Minute))
-	testcluster.KnownBug(t, "restore-to-now-after-fast-clock", err == nil && found.Tick != last.Tick)
+	if err == nil || !strings.Contains(err.Error(), archive.Stamp(noon)) || !strings.Contains(err.Error(), archive.Stamp(last.Time)) {
+		t.Errorf("got %v, %v", found, err)
+	}
+	// Both times that it names lead somewhere, and so does one that the ticks put before the jump.
+	for moment, tick := range map[time.Time]uint64{noon: 0, last.Time: last.Tick, noon.Add(500 * time.Millisecond): 0} {
+		if found, err := archive.Dir(dir).Find(moment); err != nil || found.Tick != tick {
+			t.Errorf("%v gave %v, %v", moment, found, err)
+		}
+	}
 }
