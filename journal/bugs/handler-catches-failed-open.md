@@ -14,6 +14,14 @@ The first version took a `CASE` statement's `WHEN '42000'` for a handler, which 
 
 **Cost.** One expression for each error that is caught: 50,000 of them took 0.17 and 0.21 s, for 0.19 and 0.20 s before. A loop that salvages a damaged table in a shard of one can no longer skip what it cannot open.
 
-**What is left** (`built-handler-catches-failed-open`). A `DO` block inside the text of an `EXECUTE`, and other languages than PL/pgSQL, get no check. They keep the protection of the guard and of `inotify`.
+**Blocks that other code runs** got no check at first, since their text is not known before. `sluice.passing_faults` now puts it in at run time, where `EXECUTE` already looked at any text with the word `do`. The check has no quotes, so it fits at any depth, and the block's own `EXECUTE`s are passed through the same function. Trying that showed a sibling: a `DO` block that is written out in a function or in another block had none either, and takes the same way now.
 
-**Tests.** `TestNoHandlerCatchesAFailedOpen` and `TestOnlyHandlersThatCoverAFaultOfTheDiskPassItOn`.
+| Considered | Why not |
+| --- | --- |
+| Refuse such blocks | Migration tools run whole scripts through `EXECUTE`, with `WHEN OTHERS` in them. |
+| Look afterwards whether the backend can open its files | A rollback forgets which it tried, and the fault may have passed. |
+| Search the text without reading its quotes | It would change a string that only looks like a handler. |
+
+Only a block with the word `exception` or `execute` is read. Other languages than PL/pgSQL get no check, and keep the protection of the guard and of `inotify`.
+
+**Tests.** `TestNoHandlerCatchesAFailedOpen`, `TestInnerBlocksKeepTheirMeaning` and `TestOnlyHandlersThatCoverAFaultOfTheDiskPassItOn`.

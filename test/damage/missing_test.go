@@ -184,6 +184,9 @@ func TestNoHandlerCatchesAFailedOpen(t *testing.T) {
 	s.Run(`CREATE FUNCTION nested() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN try_count();
 		EXCEPTION WHEN no_data_found THEN RETURN -2; WHEN system_error THEN RETURN -3; END$$`)
 	s.Run("DO $$BEGIN RAISE io_error; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (nested()); END$$")
+	const catches = "DO $$BEGIN PERFORM FROM things; EXCEPTION WHEN no_data_found THEN NULL; WHEN OTHERS THEN INSERT INTO answers VALUES (-5); END$$"
+	s.RunEach("CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'",
+		"CREATE FUNCTION written_out() RETURNS void LANGUAGE plpgsql AS 'BEGIN "+catches+"; END'", "CREATE FUNCTION in_sql() RETURNS void LANGUAGE sql AS '"+catches+"'")
 	s.directly().Run("CHECKPOINT")
 	file := s.fileOf("things")
 	s.must(s.cluster.Kill(s.victim.Name))
@@ -191,7 +194,26 @@ func TestNoHandlerCatchesAFailedOpen(t *testing.T) {
 	s.must(os.Remove(file))
 	s.Run("SET sluice.retry_timeout = 0")
 	s.Fails("40001", storeCount, "INSERT INTO answers VALUES (nested())",
-		"DO $$BEGIN PERFORM FROM things; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (-4); END$$")
+		"DO $$BEGIN PERFORM FROM things; EXCEPTION WHEN OTHERS THEN INSERT INTO answers VALUES (-4); END$$",
+		"SELECT run('"+catches+"')", "SELECT run($a$DO LANGUAGE plpgsql $b$BEGIN EXECUTE '"+catches+"'; END$b$$a$)", "SELECT run('DO $a$BEGIN "+catches+"; END$a$')", "DO $a$BEGIN "+catches+"; END$a$",
+		"SELECT written_out()", "SELECT in_sql()")
 	s.Run("SET sluice.retry_timeout = '1min'")
 	s.Want("1", "SELECT n FROM answers")
+}
+
+// The check must change nothing else of what such a block does.
+func TestInnerBlocksKeepTheirMeaning(t *testing.T) {
+	s := testcluster.Start(t, testcluster.Options{Shards: 1, Replicas: 1, Gateways: 1}).Session(t, 0)
+	s.RunEach("CREATE TABLE said (text text)", "CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END'")
+	const block = `DO $b$ DECLARE n int; BEGIN -- EXCEPTION WHEN OTHERS THEN
+		INSERT INTO said VALUES ('é\; EXCEPTION WHEN OTHERS THEN') ON CONFLICT DO NOTHING;
+		EXECUTE (SELECT 'SELECT $1' FROM said a JOIN said b USING (text)) INTO n USING 0;
+		CASE WHEN n = 1 THEN NULL; WHEN n = 0 THEN PERFORM 1 / n; END CASE;
+		EXCEPTION WHEN no_data_found THEN NULL; WHEN SQLSTATE '22012' OR io_error THEN
+			EXECUTE 'DO ''BEGIN INSERT INTO said VALUES (''''' || SQLSTATE || '; WHEN OTHERS THEN é\''''); EXCEPTION WHEN OTHERS THEN NULL; END''';
+		END $b$ LANGUAGE 'plpgsql'`
+	for _, way := range []string{"SELECT run($c$" + block + "$c$)", "DO $c$BEGIN " + block + "; END$c$"} {
+		s.RunEach("DELETE FROM said", way)
+		s.Want(`22012; WHEN OTHERS THEN é\`, "TABLE said")
+	}
 }

@@ -1,6 +1,9 @@
 package routine
 
-import "slices"
+import (
+	"regexp"
+	"slices"
+)
 
 // uncatchable is a kind of error that a handler must raise again.
 type uncatchable struct {
@@ -31,6 +34,7 @@ var uncatchables = []uncatchable{
 
 // Handlers has those that cover such an error raise it again. It comes after the guards of flows, and does not count for Any.
 func (g *Guards) Handlers() {
+	g.innerBlocks()
 	if !g.code.Catches {
 		return
 	}
@@ -43,6 +47,32 @@ func (g *Guards) Handlers() {
 				g.insertFirst(r.at(then).End, kind.passOn)
 				g.inHandlers++
 			}
+		}
+	}
+}
+
+var blockThatMayCatch = regexp.MustCompile(`(?is)\bdo\b.*\b(exception|execute)\b`)
+
+// innerBlocks has the DO blocks among the body's statements checked as they run, like those of EXECUTE.
+func (g *Guards) innerBlocks() {
+	if g.code.garbled || !blockThatMayCatch.MatchString(g.code.body) {
+		return
+	}
+	words, _ := Words(g.code.body)
+	r, tag := flowReader{Code: g.code, words: words}, g.code.unusedName("block")
+	open, shut := "EXECUTE sluice.passing_faults($"+tag+"$", "$"+tag+"$)"
+	if g.code.language == "sql" {
+		open, shut = "DO $_"+tag+"$BEGIN "+open, shut+"; END$_"+tag+"$"
+	}
+	for i, w := range words {
+		if !w.Is("do") || i > 0 && !startsStatement(words, i) {
+			continue
+		}
+		end := r.find(i, ";")
+		if text := r.text(i, end); Statement(text).GetDoStmt() != nil && blockThatMayCatch.MatchString(text) {
+			g.insert(w.Start, open)
+			g.insertFirst(r.at(end-1).End, shut)
+			g.inHandlers += 2
 		}
 	}
 }

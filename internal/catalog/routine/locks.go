@@ -16,7 +16,7 @@ import (
 // each LOCK. Where the body does not show what EXECUTE runs, it has sluice.begin_command look at the text first. On another server it does neither.
 const (
 	beforeLockSQL = `); %[2]s := %[1]s COLLATE pg_catalog."C" ~* E'\\m(lock|truncate|do|notify|(un)?listen|prepare|deallocate)\\M' ` +
-		`AND pg_catalog.to_regnamespace('pg_sluice') IS NOT NULL; IF %[2]s THEN %[2]s := sluice.begin_command(%[1]s); END IF; EXECUTE %[1]s `
+		`AND pg_catalog.to_regnamespace('pg_sluice') IS NOT NULL; IF %[2]s THEN %[2]s := sluice.begin_command(%[1]s); %[1]s := sluice.passing_faults(%[1]s); END IF; EXECUTE %[1]s `
 	afterLockSQL = ` IF %s THEN IF sluice.tell_table_locks() THEN END IF; END IF; END;`
 	tellSQL      = `IF pg_catalog.to_regnamespace('pg_sluice') IS NOT NULL THEN IF sluice.tell_strong_locks() THEN END IF; END IF`
 )
