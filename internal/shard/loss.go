@@ -76,6 +76,8 @@ func (n *node) describeLoss(loss election.Loss) *Loss {
 		signs = append(signs, best+" is older than the last failover")
 	case election.LacksShared:
 		signs = append(signs, best+" lacks WAL that two members have held")
+	case election.LacksLast:
+		signs = append(signs, best+" could not fetch the damaged member's last commits")
 	default:
 		signs = append(signs, best+" may lack commits that only they had")
 	}

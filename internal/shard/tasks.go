@@ -88,7 +88,7 @@ func (e *env) Start(task election.Task) {
 		finished := election.Finished{Position: at, Failed: err != nil, Stale: postgres.NeedsCopy(err)}
 		finished.Renew = ctx.Err() == nil && n.wantsCopy(ctx, task, err)
 		if task.Kind == election.Fence {
-			finished.Cleared, finished.Unread = n.postgres.Cleared(), n.postgres.Unread()
+			finished.Cleared, finished.Unread, finished.LastCommit = n.postgres.Cleared(), n.postgres.Unread(), n.postgres.LastCommit()
 		}
 		if finished.Unread {
 			n.setProblem("it was the primary, and reads its changed files before it leads or follows")

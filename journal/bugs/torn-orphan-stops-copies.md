@@ -17,6 +17,8 @@
 
 **The rest of it.** A copy could overtake that reading. It then failed, and its source reported damage. A copy now waits for the first attempt, and only prepared transactions that may have made files put that off. It does not wait for those, since the shard may need the copy to end them.
 
+**While DDL is in doubt** nothing was cleared, since its files are in no catalog either. But a prepared transaction has logged all its pages, and a torn page that replay has not mended was never logged. So the first attempt now clears those that have no bound, and leaves the others to the second. The position in the page's header would not tell, since a B-tree's build writes pages before their records are flushed.
+
 **A sibling**, found by a model trying to break this fix (`torn-concurrent-index`). A concurrent build's index is in the catalog, so the scrub called its torn page damage, and a shard of one stayed unhealthy after that index had been dropped. The scrub now judges the checksums only of valid indexes.
 
-**Tests.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy`, `TestCopyWaitsUntilTornFilesOfNoRelationAreCleared` and `TestTornPageOfAnUnfinishedIndexIsNoDamage` in `internal/shard/postgres`.
+**Tests.** `TestTornPageOfAFileThatACrashHasLeftBehindStopsNoCopy`, `TestCopyWaitsUntilTornFilesOfNoRelationAreCleared`, `TestTornFileOfNoRelationStopsNoCopyWhileDDLIsInDoubt` and `TestTornPageOfAnUnfinishedIndexIsNoDamage` in `internal/shard/postgres`.

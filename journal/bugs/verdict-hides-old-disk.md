@@ -22,10 +22,10 @@
 
 **Cost.** A shard with a damaged and an outdated disk now waits for its operator after a reboot too. A primary that commits writes one more small file twice a second, without a sync.
 
-**What is left** (`verdict-hides-last-moment`). A primary that loses power forgets what it has shared since that file last reached its disk. If it is then falsely called damaged, and its standby's disk is put back by no more than that moment, those commits are lost. Nothing tells that from a damaged primary with unsent WAL, short of a second sync for each commit. A primary's last acknowledgement is also left out if it ends at a page's end.
+**What was left**, until [the others fetched it](verdict-hides-last-moment.md). A primary that loses power forgets what it has shared since that file last reached its disk. If it is then falsely called damaged, and its standby's disk is put back by no more than that moment, those commits are lost. Nothing tells that from a damaged primary with unsent WAL, short of a second sync for each commit. A primary's last acknowledgement is also left out if it ends at a page's end.
 
 That was looked at again when shards began to [wait for their operator](two-empty-members-tear-commits.md). Waiting whenever a damaged primary's WAL is the longest would stop a shard after one bad disk and a loss of power under load. Fetching that WAL would replicate what a handler has made of a missing file. Each breaks a promise for one bad disk to keep one for two.
 
-**Tests.** `TestVerdictOfDamageHidesNoOldDisk` in `test/failover` and in `shard/election`. `TestDamagedPrimaryWithUnsentWALStopsNoElectionAfterAReboot` has what must still work, and `TestFalseVerdictOnAPrimaryThatLosesPowerAsItCommits` what is left.
+**Tests.** `TestVerdictOfDamageHidesNoOldDisk` in `test/failover` and in `shard/election`. `TestDamagedPrimaryWithUnsentWALStopsNoElectionAfterAReboot` has what must still work.
 
 Writing them showed that `TestRestartedPrimaryThatLostItsLastCommitDoesNotCount` passed its second member's name as a flag, so that no election could have been held. It now starts both.

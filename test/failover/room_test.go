@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -263,6 +264,25 @@ func TestKeptWALFollowsTheFreeSpace(t *testing.T) {
 		d.leave(member, 500)
 	}
 	d.Await("f", isLarge)
+}
+
+// Without the guard, PostgreSQL goes on while its node is frozen.
+func TestSmallDiskKeepsTheWALThatItsNodeHasYetToRead(t *testing.T) {
+	d := startOnSmallDisks(t, 600, "--max-wal-mb=32", "--no-page-guard=true")
+	primary := d.Primary(t, 0)
+	postgres := testcluster.Dial(t, d.SocketDSN(primary))
+	write := func() {
+		postgres.RunEach(slices.Repeat([]string{"SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_switch_wal()"}, 6)...)
+		postgres.Run("CHECKPOINT")
+	}
+	postgres.Run("SELECT pg_create_physical_replication_slot('idle', true)")
+	write()
+	postgres.Await("t", "SELECT pg_current_wal_lsn() - restart_lsn < 64 * 2 ^ 20 FROM pg_replication_slots WHERE slot_name = 'idle'")
+
+	testcluster.Check(t, d.Signal(primary.Name, syscall.SIGSTOP))
+	write()
+	postgres.Want("t", "SELECT restart_lsn IS NOT NULL FROM pg_replication_slots WHERE slot_name = 'tracker'")
+	d.Heal(t)
 }
 
 func TestFullStandbyReturnsOnceTheDataFitsAgain(t *testing.T) {

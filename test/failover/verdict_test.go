@@ -102,6 +102,9 @@ func TestFalseVerdictOnAPrimaryThatLosesPowerAsItCommits(t *testing.T) {
 	s := newScene(t)
 	s.commitOnlyOn(s.primary, s.first, s.primary, s.first)
 	s.must(os.Remove(sharedFile(s.primary)))
-	testcluster.KnownBug(t, "verdict-hides-last-moment", s.elects() && cluster.Session(t, 0).Run("SELECT count(*) FROM last") == "0")
+	if !s.elects() {
+		t.Fatal("two sound members elect nobody")
+	}
 	cluster.Heal(t)
+	cluster.Session(t, 0).Want("1", "SELECT count(*) FROM last")
 }

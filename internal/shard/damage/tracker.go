@@ -82,7 +82,8 @@ type Tracker struct {
 	// hardship is what has kept the last scan from the WAL, if anything has.
 	hardship error
 	// short has, for files that were once too short, how many pages they had.
-	short map[bounds.File]int
+	short    map[bounds.File]int
+	extended extended
 }
 
 // step is how much WAL is read before others may have the lock.
@@ -215,7 +216,9 @@ func (t *Tracker) note(r *wal.Record) error {
 	if watcher := t.removals.Load(); watcher != nil && r.Manager == wal.SequenceManager {
 		watcher.draws.logged(r)
 	}
-	t.set.Note(r, !isOwn || !t.leads)
+	if t.set.Note(r, !isOwn || !t.leads); isOwn && t.leads && !t.options.Alone {
+		t.extended.note(r)
+	}
 	return nil
 }
 
@@ -362,15 +365,16 @@ func (t *Tracker) WatchFiles(ctx context.Context) error {
 
 // Inspect is replicate.Primary's. A Fault is for the caller's own reader to find.
 func (t *Tracker) Inspect(end, flushed wal.LSN) error {
-	if err := t.removals.Load().await(); err != nil || uint64(end) <= t.passed.Load() {
+	err := t.removals.Load().await()
+	if err == nil && uint64(end) > t.passed.Load() {
+		t.mu.Lock()
+		err = t.scan(end, flushed)
+		t.mu.Unlock()
+	}
+	if err != nil && !wal.IsFault(err) {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err := t.scan(end, flushed); !wal.IsFault(err) {
-		return err
-	}
-	return nil
+	return t.judgeExtended()
 }
 
 // KeepsFiles reports that no file which PostgreSQL needs has gone before the call.
@@ -385,6 +389,12 @@ func (t *Tracker) FoundAllFiles() { t.complete.Store(true) }
 // OwesCheckup reports whether the log's end may have a handler's doing: a primary's node can die before it has judged a removal.
 func (t *Tracker) OwesCheckup() bool {
 	return t.options.WatchesFiles && t.options.Led && !t.complete.Load()
+}
+
+// SuspectsLog reports whether a primary's last records may stem from damage that no read has shown.
+func (t *Tracker) SuspectsLog(ctx context.Context) (suspects bool) {
+	t.withSet(func() { suspects = t.refusal != nil })
+	return suspects || len(t.measure(ctx)) > 0
 }
 
 // OpenAtCheckpoint returns transactions that had written and not ended at some point of the log between two positions.

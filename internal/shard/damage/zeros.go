@@ -62,6 +62,14 @@ func (t *Tracker) AnswerPage(q PageQuestion) (wal.LSN, error) {
 	return content.Position(), nil
 }
 
+// IsUnlogged reports whether a relation's page is known to have had no record.
+func (t *Tracker) IsUnlogged(name string, page int) (lacks bool) {
+	if file, known := bounds.ParseFile(name); known && t.CatchUp() == nil && !t.HasGap() && !t.unsure.Load() {
+		t.withSet(func() { _, lacks = t.set.LacksBound(file, page) })
+	}
+	return lacks
+}
+
 func (t *Tracker) readPage(file bounds.File, page int) (bounds.Page, error) {
 	opened, err := t.data.Open(file.String())
 	if err != nil {

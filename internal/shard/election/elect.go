@@ -79,7 +79,12 @@ func (m *Member) appoint() {
 			best = v
 		}
 	}
-	if m.loss = m.lossWith(best); m.loss.Cause != 0 || m.awaitsFetch(votes, best) {
+	m.loss = m.lossWith(best)
+	if m.loss.Cause == LacksLast && m.awaitsFetch(votes, best) {
+		m.loss = Loss{}
+		return
+	}
+	if m.loss.Cause != 0 || m.awaitsFetch(votes, best) {
 		return
 	}
 	m.role, m.winner = Standby, best.ID

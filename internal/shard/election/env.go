@@ -101,6 +101,8 @@ type (
 		Cleared bool
 		// Unread means that the member must read its files before it leads or follows.
 		Unread bool
+		// LastCommit is that of State, after a Fence that was Stale.
+		LastCommit wal.Position
 	}
 	// Promoted says that a Lead task's PostgreSQL can take standbys.
 	Promoted struct{ History wal.History }

@@ -132,6 +132,9 @@ func (m *Member) state() State {
 	if s.Damaged = m.damaged && m.now >= m.grant.until; s.Damaged || s.Outdated && s.Reported {
 		s.Shared = m.floor.Record().Shared
 	}
+	if s.Damaged {
+		s.LastCommit = m.lastCommit
+	}
 	return s
 }
 

@@ -37,6 +37,7 @@ const (
 	MissedTerm        // a later term than its timeline has served
 	TwoBadDisks       // both may have had a commit that the third never got
 	LacksShared       // a member knows that two disks have held more
+	LacksLast         // a damaged member may have acknowledged more, and that could not be fetched
 )
 
 // Loss is why a candidate appoints nobody. The zero Loss is none.
@@ -72,6 +73,8 @@ func (m *Member) lossWith(best vote) Loss {
 		loss.Cause = TwoBadDisks
 	case lacksShared && trusted < 2:
 		loss.Cause = LacksShared
+	case m.owesFetch(best.State):
+		loss.Cause = LacksLast
 	default:
 		return Loss{}
 	}

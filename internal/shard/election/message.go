@@ -56,6 +56,8 @@ type State struct {
 	Damaged bool `json:",omitzero"`
 	// Shared is how far a Damaged or Outdated member knows that another's disk has reached.
 	Shared wal.Position `json:",omitzero"`
+	// LastCommit ends those commits in a Damaged member's log of which it cannot tell whether it has acknowledged them.
+	LastCommit wal.Position `json:",omitzero"`
 	// Outdated means that the member's disk is known to lack some of what it has acknowledged.
 	Outdated bool `json:",omitzero"`
 	// Cleared means that the member is new or gave up its data when both others held it, and has acknowledged nothing since.

@@ -20,6 +20,8 @@ type work struct {
 	damaged bool
 	cleared bool // see Finished
 	unread  bool // see Finished
+	// lastCommit is that of State.
+	lastCommit wal.Position
 }
 
 // drive cancels a task that is no longer wanted, or starts the next one.
@@ -123,7 +125,7 @@ func (f Finished) apply(m *Member) {
 	switch task.Kind {
 	case Fence:
 		m.unable, m.damaged, m.cleared, m.unread = f.Failed, f.Failed && f.Stale, f.Cleared, f.Unread
-		if !m.unable {
+		if m.lastCommit = f.LastCommit; !m.unable {
 			m.fenced = &f.Position
 			m.floor.Fenced(f.Position)
 		}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sluicedb/sluice/internal/shard/damage"
+	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // soundness looks for damage to the files, mends what it can, and condemns them for the rest.
@@ -29,6 +30,8 @@ type soundness struct {
 	search *search
 	// vouching counts the copies that wait for a look at the files. Their slots are idle meanwhile, and must stay.
 	vouching atomic.Int64
+	// offered is LastCommit, or nil until findLastCommit has looked at this data.
+	offered atomic.Pointer[wal.Position]
 	owed
 	tail
 }

@@ -11,7 +11,7 @@ import (
 // ReadTail returns a fenced member's verified log, from a record's end or a segment's start to the end of that segment or of the log.
 // It may run beside any other method.
 func (s *Server) ReadTail(end wal.Position, from wal.LSN) ([]byte, error) {
-	if p := s.latest.Load(); p != nil && p.search != nil && p.tracker.OwesCheckup() {
+	if p := s.latest.Load(); p != nil && p.search != nil && p.tracker.OwesCheckup() && s.LastCommit().Empty() {
 		return nil, errors.New("its files have not been looked for")
 	}
 	log, release, err := s.stoppedLog(end)

@@ -9,10 +9,14 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/room"
 )
 
+func (s *storage) budget() room.Budget {
+	disk, _ := s.Disk() // without a measure, the least limits apply
+	return room.Share(disk, s.walMB(), s.maxWALMB())
+}
+
 // roomLimitsMB returns the defaults that follow the disk's room, for a configuration that has the other settings.
 func (s *Server) roomLimitsMB(others map[string]string) map[string]int {
-	disk, _ := s.Disk() // without a measure, the least limits apply
-	budget := room.Share(disk, s.walMB(), s.maxWALMB())
+	budget := s.budget()
 	size := staggered(budget.WAL, s.Shard)
 	// A restartpoint can begin only when its checkpoint has ended, by which time the primary's limit is used up. Without
 	// more spare segments the receiver would then make new ones, whose flushes take twice as long. See journal/background-work.md.
@@ -20,7 +24,7 @@ func (s *Server) roomLimitsMB(others map[string]string) map[string]int {
 		size += size / 4
 	}
 	// Making a segment holds up all commits for milliseconds, and then again on the standby, so those that were made are kept.
-	limits := map[string]int{"max_wal_size": size, "min_wal_size": size, "max_slot_wal_keep_size": budget.KeptWAL, "temp_file_limit": budget.Sort}
+	limits := map[string]int{"max_wal_size": size, "min_wal_size": size, "max_slot_wal_keep_size": budget.UnreadWAL, "temp_file_limit": budget.Sort}
 	if s.Replicated || s.Archived {
 		limits["wal_keep_size"] = budget.WAL / 4
 	}

@@ -132,7 +132,7 @@ func (s *soundness) mendMaps(ctx context.Context) error {
 		names, err := s.names(dir)
 		for _, name := range names {
 			if mapFile.MatchString(name) && !damage.IsHardship(err) && ctx.Err() == nil {
-				err = s.clearTorn(ctx, path.Join(dir, name), pages)
+				err = s.clearTorn(ctx, path.Join(dir, name), pages, nil)
 			}
 		}
 		if damage.IsHardship(err) {
@@ -142,8 +142,8 @@ func (s *soundness) mendMaps(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// clearTorn writes zeros over the pages that fail their checksums, in a file that nothing else writes.
-func (s *soundness) clearTorn(ctx context.Context, name string, buffer []byte) error {
+// clearTorn writes zeros over the pages that fail their checksums, in a file that nothing else writes. Spares, unless nil, names pages to leave.
+func (s *soundness) clearTorn(ctx context.Context, name string, buffer []byte, spares func(page int) bool) error {
 	file, err := s.root.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func (s *soundness) clearTorn(ctx context.Context, name string, buffer []byte) e
 		var n int
 		n, err = file.ReadAt(buffer, int64(page)*pageSize)
 		for rest := buffer[:n]; len(rest) >= pageSize; rest, page = rest[pageSize:], page+1 {
-			if bounds.Page(rest[:pageSize]).IsReadable(firstBlock(name)+page, true) {
+			if bounds.Page(rest[:pageSize]).IsReadable(firstBlock(name)+page, true) || spares != nil && spares(page) {
 				continue
 			}
 			slog.Info("clearing a torn page that holds no data", "file", name, "page", page)

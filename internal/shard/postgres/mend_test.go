@@ -145,3 +145,17 @@ func TestCopyWaitsUntilTornFilesOfNoRelationAreCleared(t *testing.T) {
 		})
 	}
 }
+
+// The page that is added stands for one of a build that was never logged.
+func TestTornFileOfNoRelationStopsNoCopyWhileDDLIsInDoubt(t *testing.T) {
+	a := lonePrimary(t)
+	a.sql("BEGIN; CREATE TABLE doubtful AS SELECT generate_series(1, 5000); PREPARE TRANSACTION 'in doubt'")
+	row := must(query(a.ctx, a.session(), "BEGIN; CREATE TABLE t AS SELECT generate_series(1, 5000); SELECT pg_relation_filepath('t')"))
+	orphan := dataDir + "/" + row[0]
+	a.checkpoint()
+	a = a.restartNode()
+	content := must(a.root.ReadFile(orphan))
+	a.overwrite(orphan, int64(len(content)/pageSize+200), append(content[:pageSize/2], zeroPage[pageSize/2:]...))
+	a.promote(3)
+	check(errors.Join(a.WriteBase(a.ctx, io.Discard), a.Damage()))
+}

@@ -21,10 +21,11 @@ func (s *Server) mendOrphans(p *process, before damage.Inventory) {
 	if !p.hasChecksums {
 		return
 	}
-	ctx, prepared := p.lifetime(), ""
+	ctx, prepared, looked := p.lifetime(), "", false
 	mend := func(asking context.Context) bool {
-		orphans, done, err := s.findOrphans(asking, before, &prepared)
-		s.clearOrphans(ctx, orphans)
+		orphans, done, err := s.findOrphans(asking, before, &prepared, !looked)
+		looked = looked || err == nil
+		s.clearOrphans(ctx, p, orphans, done)
 		return done || lacksDatabase(err)
 	}
 	first := sync.OnceValue(func() bool {
@@ -49,10 +50,12 @@ func (s *Server) awaitOrphans() {
 	}
 }
 
-func (s *Server) clearOrphans(ctx context.Context, orphans map[string]bool) {
+// clearOrphans may be given a prepared transaction's files too, unless it is sure. All their pages are logged, and so are left alone.
+func (s *Server) clearOrphans(ctx context.Context, p *process, orphans map[string]bool, isSure bool) {
 	buffer := make([]byte, mendBytes)
 	for name := range orphans {
-		if err := s.clearTorn(ctx, path.Join(dataDir, name), buffer); err != nil {
+		spares := func(page int) bool { return !isSure && !p.tracker.IsUnlogged(name, page) }
+		if err := s.clearTorn(ctx, path.Join(dataDir, name), buffer, spares); err != nil {
 			slog.Debug("cannot look at a file of no relation", "error", err) // most have just been dropped
 		}
 	}
@@ -62,9 +65,9 @@ func (s *Server) clearOrphans(ctx context.Context, orphans map[string]bool) {
 const listPreparedMakers = `SELECT ARRAY(SELECT transaction FROM pg_prepared_xact() WHERE EXISTS (
 	SELECT FROM pg_locks WHERE pid IS NULL AND locktype = 'relation' AND mode IN ('AccessExclusiveLock', 'ShareRowExclusiveLock')))`
 
-// findOrphans returns the inventory's files that no relation has or will have. It is not done while a transaction
-// remains that listPreparedMakers gave at its first call, since that one's files are in no catalog yet.
-func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepared *string) (orphans map[string]bool, done bool, err error) {
+// findOrphans returns the inventory's files that no relation has. It is not done while a transaction remains that listPreparedMakers
+// gave at its first call, since that one's files are in no catalog yet. It then returns none, unless asked for them anyway.
+func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepared *string, anyway bool) (orphans map[string]bool, done bool, err error) {
 	conn, err := s.connectTo(ctx, s.Database, "")
 	if err != nil {
 		return nil, false, err
@@ -75,11 +78,12 @@ func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepa
 			return nil, false, err
 		}
 	}
-	database, err := firstValue(ctx, conn, fmt.Sprintf(`SELECT 'base/' || oid FROM pg_database WHERE datname = current_database()
-		AND NOT EXISTS (SELECT FROM pg_prepared_xact() WHERE transaction = ANY ('%s'::xid[]))`, *prepared))
-	if err != nil || database == "" {
+	row, err := query(ctx, conn, fmt.Sprintf(`SELECT 'base/' || oid, NOT EXISTS (SELECT FROM pg_prepared_xact() WHERE transaction = ANY ('%s'::xid[]))
+		FROM pg_database WHERE datname = current_database()`, *prepared))
+	if err != nil || row[1] != "t" && !anyway {
 		return nil, false, err
 	}
+	database, done := row[0], row[1] == "t"
 	// Unlogged relations count too.
 	result := conn.ExecParams(ctx, "SELECT coalesce(nullif(relfilenode, 0), pg_relation_filenode(oid)) FROM pg_class", nil, nil, nil, nil).Read()
 	if result.Err != nil {
@@ -94,7 +98,7 @@ func (s *Server) findOrphans(ctx context.Context, before damage.Inventory, prepa
 			orphans[name] = true
 		}
 	}
-	return orphans, true, nil
+	return orphans, done, nil
 }
 
 // endMakers ends the transactions that may have made files, and counts them. Each holds the strongest lock on its new relation.

@@ -237,6 +237,10 @@ func (t *search) KeepWAL(ctx context.Context, from wal.LSN) error {
 }
 
 func (t *search) keepWAL(ctx context.Context, slot string, from wal.LSN) error {
+	return t.tendSlots(ctx, keepFrom(slot, from))
+}
+
+func (t *search) tendSlots(ctx context.Context, statements string) error {
 	p := t.process.Load()
 	if p == nil {
 		return errNotRunning
@@ -251,7 +255,7 @@ func (t *search) keepWAL(ctx context.Context, slot string, from wal.LSN) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = query(ctx, conn, keepFrom(slot, from))
+	_, err = query(ctx, conn, statements)
 	return err
 }
 

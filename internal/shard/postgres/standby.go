@@ -32,6 +32,9 @@ func (s *Server) Fence(ctx context.Context) (wal.Position, error) {
 	}
 	if NeedsCopy(err) {
 		s.floor.Share(s.sharedOnDisk())
+		s.findLastCommit(ctx)
+	} else {
+		s.offered.Store(nil)
 	}
 	return at, err
 }
@@ -198,6 +201,7 @@ func (s *Server) start(ctx context.Context, settings map[string]string) (*proces
 	}
 	p.hasChecksums = c.hasChecksums()
 	go s.search.run(p)
+	go s.search.limitSlots(p)
 	go s.keepWrittenMark(p.lifetime(), p)
 	go p.hurryShutdown()
 	go s.writeBack(p.lifetime(), p)

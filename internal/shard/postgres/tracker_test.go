@@ -127,6 +127,27 @@ func TestWriteOnALostPageReachesNoStandby(t *testing.T) {
 }
 
 // The node is stalled from before the table is made, and through more WAL than PostgreSQL would keep.
+// The stall stands for a record that is not flushed yet.
+func TestCountOfAFileThatLostItsNewPageReachesNoStandby(t *testing.T) {
+	a, b := tracked(t)
+	a.sql("CREATE TABLE t (v int); CREATE TABLE counts (n int)")
+	file := a.fileOf("t")
+	check(b.follow(a, 2))
+	resume := a.stallTracker()
+	a.sql("INSERT INTO t VALUES (1)")
+	a.cut(file, 0)
+	a.sql("INSERT INTO counts SELECT count(*) FROM t")
+	resume()
+	ctx, cancel := context.WithTimeout(a.ctx, time.Second)
+	defer cancel()
+	if a.Log().Sync(ctx) == nil {
+		t.Error("the count was acknowledged")
+	}
+	check(poll(a.ctx, func() (bool, error) { return errors.Is(a.Damage(), ErrDamaged), nil }))
+	b.promote(3)
+	b.expect("SELECT count(*) FROM counts", "0")
+}
+
 func TestLossesThatNoReadingPreceded(t *testing.T) {
 	for name, spoil := range map[string]func(m *member, file string, older []byte){
 		"none":                       func(*member, string, []byte) {},

@@ -32,10 +32,10 @@ func TestBudgetFitsItsDisk(t *testing.T) {
 		held int
 		want Budget
 	}{
-		{Disk{100 << 30, 10 << 30}, 1024, Budget{WAL: 1024, KeptWAL: 5632, Sort: 2560}},
-		{Disk{1 << 30, 596 << 20}, 100, Budget{WAL: 200, KeptWAL: 200, Sort: 149}},
-		{Disk{1 << 30, 96 << 20}, 600, Budget{WAL: 200, KeptWAL: 200, Sort: 24}},
-		{Disk{}, 0, Budget{WAL: 32, KeptWAL: 32, Sort: 16}},
+		{Disk{100 << 30, 10 << 30}, 1024, Budget{WAL: 1024, KeptWAL: 5632, UnreadWAL: 11008, Sort: 2560}},
+		{Disk{1 << 30, 596 << 20}, 100, Budget{WAL: 200, KeptWAL: 200, UnreadWAL: 672, Sort: 149}},
+		{Disk{1 << 30, 96 << 20}, 600, Budget{WAL: 200, KeptWAL: 200, UnreadWAL: 672, Sort: 24}},
+		{Disk{}, 0, Budget{WAL: 32, KeptWAL: 32, UnreadWAL: 32, Sort: 16}},
 	} {
 		if got := Share(c.disk, c.held, 1024); got != c.want {
 			t.Errorf("%v with %d MiB of WAL gets %+v, want %+v", c.disk, c.held, got, c.want)
