@@ -45,6 +45,7 @@ One entry for each design decision: the problem, what was tried, and the figures
 | | [lag](lag.md) | Why did a failover, a restart and another writer's commit grow with the data? |
 | | [upgrades-and-damage](upgrades-and-damage.md) | How does a member cope with other programs, other libraries and lost files? |
 | | [written-pages](written-pages.md) | How does a member know what a page that it has never read must hold? |
+| | [mending](mending.md) | How does a cluster become whole after an accepted loss? |
 | | [page-bounds](page-bounds.md) | What may a page be compared with as it is read, with no false alarm? |
 | | [page-guard](page-guard.md) | How is a page checked before PostgreSQL uses it, and what does that cost? |
 | | [guard-threads](guard-threads.md) | What is the least that a checked read can cost, and can most reads go unchecked? |

@@ -32,6 +32,8 @@ type GlobalKey struct {
 	Unfit string
 	// Built says that shards keep its entries. A partitioned table's needs none, since its partitions have their own.
 	Built bool
+	// Violated says that it is not Built since a loss of commits has left rows that conflict.
+	Violated bool
 	// Outdated says that its triggers are those of an earlier release.
 	Outdated bool
 }
@@ -144,6 +146,8 @@ func checkUnique(r *Relation) {
 		switch k := r.GlobalKey(u.Name); {
 		case k != nil && k.misfit() != "":
 			o.Reason = fmt.Sprintf("%s leaves out the shard key %s and %s, so the shards cannot enforce it", u.Name, key, k.misfit())
+		case k != nil && k.Violated:
+			o.Reason, o.Hint = "a loss of commits has left rows that conflict in "+u.Name, "Run REINDEX on the table, and delete the rows that it names until it succeeds."
 		case k == nil && !slices.Contains(u.Columns, key):
 			o.Reason = fmt.Sprintf("%s does not compare the shard key %s for equality, so no shard can enforce it", u.Name, key)
 		default:

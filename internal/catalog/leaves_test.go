@@ -75,6 +75,7 @@ var excuses = map[string]string{
 	"pg_sluice.make_twin builds a statement":              "it drops columns, and indexes an empty table",
 	"sluice.align_indexes builds a statement":             "it renames or drops indexes",
 	"sluice.catch_up builds a statement":                  "PostgreSQL builds an index as its owner, and a key has no constant with a check",
+	"sluice.give_up_restrictions builds a statement":      "it drops constraints and indexes",
 	"pg_sluice.take_turn builds a statement":              "it defers constraints",
 	"sluice.defer_closed_constraints builds a statement":  "likewise",
 

@@ -37,6 +37,18 @@ func (r *Relation) CheckWrite(w Write, updated []string) error {
 	return nil
 }
 
+// CheckAlike refuses a statement that would use a relation which differs between shards.
+func (c *Catalog) CheckAlike(used Footprint) error {
+	for oid := range used {
+		if r := c.relationByOID[oid]; r != nil && r.Astray {
+			e := sqlerr.New("55000", "a loss of commits has left %s different between shards", r.Name)
+			e.Hint = "Repeat its last changes with IF EXISTS or IF NOT EXISTS, and wait some seconds. Or drop it with IF EXISTS."
+			return e
+		}
+	}
+	return nil
+}
+
 func overlap(a, b []string) bool {
 	return slices.ContainsFunc(a, func(s string) bool { return slices.Contains(b, s) })
 }

@@ -92,6 +92,8 @@ type Relation struct {
 	ClockInReads, ClockInWrites bool
 	// Published says that triggers capture its changes. They are told the transaction's id with the time.
 	Published bool
+	// Astray says that a loss of commits has left it different between shards; see CheckAlike.
+	Astray bool
 	// Fingerprint changes with the definition, the unique indexes, the placement and the storage files.
 	// Other indexes do not count: an older snapshot gets no cached plan, and PostgreSQL knows which it may use.
 	Fingerprint uint64

@@ -175,7 +175,7 @@ func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 		}
 	}
 
-	go mendLosses(ctx, nodes, ddl.NewRunner(txns), clock) // not waited for, since nothing interrupts its transaction
+	go mendLosses(ctx, nodes, cluster, ddl.NewRunner(txns), clock) // not waited for, since nothing interrupts its transaction
 
 	cfg.Limits.Sessions = cfg.MaxSessions
 	server, err := session.NewServer(ctx, session.Config{

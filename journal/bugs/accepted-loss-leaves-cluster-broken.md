@@ -11,7 +11,7 @@
 - A gateway that sees it gives all shards one version and shard 0's descriptions, in one transaction, names the objects that differ, and gives up the slots. Shard 0 gives them up itself, before it serves. Doing this in the command was the first plan. But the shard serves only once a standby has its copy, which can take hours, and an interrupted command could not be run again.
 - Such a shard marks its questions, and a home that has purged the outcome answers "aborted" and logs the id. By the watermarks' rule that answer would be safe for every participant. It is kept to these, so that a fault in that rule would stall a commit and not tear it.
 
-Objects that differ are named and not refused, which is a known issue. A refusal would keep the operator from copying their rows out. Making them alike needs the lost statements, which no shard keeps. [Sequences](accepted-loss-sets-sequences-back.md) came later.
+Objects that differed were at first only named. [Making them alike](../mending.md) and [sequences](accepted-loss-sets-sequences-back.md) came later.
 
 **Cost.** All slots are lost, whichever shard had the loss.
 

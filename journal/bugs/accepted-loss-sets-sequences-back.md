@@ -12,6 +12,6 @@ Skipping a fixed number of values would need no scan, but nothing says how many 
 
 **Cost.** After such a loss, draws wait for all shards to serve, and for a scan of each numbered column that has no index. Otherwise each job reads one flag.
 
-**What is left** (`accepted-loss-misses-open-draws`), from a model's reading: the scan sees no row of a transaction that is still open or prepared.
+**The rest of it**, from a model's reading: the scan saw no row of a transaction that was still open or prepared. It now first locks each numbered table against writers, and each sequence's copy that anyone has drawn from. No new draw can succeed meanwhile, so those are all who hold a value. Ending such transactions would be quicker, but a prepared one cannot be ended. The wait gives up each second, since the table's other writers queue behind it. Shard 0 now serves nobody [until all is mended](../mending.md).
 
-**Test.** `TestSequencesPassTheStoredValuesAfterAnAcceptedLoss`.
+**Tests.** `TestSequencesPassTheStoredValuesAfterAnAcceptedLoss` and `TestSequencesPassTheValuesOfAnOpenTransaction`.

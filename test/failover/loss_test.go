@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/tools/health"
 	"github.com/sluicedb/sluice/internal/tools/local"
@@ -82,22 +84,10 @@ func TestTwoBadDisksWaitForTheOperator(t *testing.T) {
 // loseCommits has a shard go on from a member that was away for some work.
 func loseCommits(t *testing.T, c *testcluster.Cluster, shard int, work func()) {
 	t.Helper()
-	primary := c.Primary(t, shard)
-	end := testcluster.Dial(t, c.SocketDSN(primary)).Run("SELECT pg_current_wal_flush_lsn()")
-	var standbys []string
-	for _, n := range c.Status(t.Context()).Nodes {
-		if n.Member != nil && n.Shard == shard && !n.Primary {
-			standbys = append(standbys, n.Name)
-			testcluster.Dial(t, c.SocketDSN(n)).Await("t", "SELECT pg_last_wal_replay_lsn() >= '%s'", end)
-		}
-	}
-	testcluster.Check(t, c.Kill(standbys[0]))
+	left, lost := leaveBehind(t, c, shard)
 	work()
-	testcluster.Check(t, c.Kill(primary.Name, standbys[1]))
-	testcluster.Check(t, errors.Join(os.RemoveAll(c.NodeDir(primary.Name)), os.RemoveAll(c.NodeDir(standbys[1]))))
-	_, _ = command(t, c, "up") // which says that it waits
-	acceptLoss(t, c, standbys[0])
-	c.Heal(t)
+	testcluster.Check(t, c.Kill(lost...))
+	goOnFrom(t, c, left, lost)
 }
 
 func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
@@ -115,13 +105,9 @@ func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
 			s.Run("SET sluice.retry_timeout = '60s'")
 			s.Want("20", "SELECT count(*) FROM kept")
 			s.Want("lost", "SELECT wal_status FROM pg_replication_slots")
-			s.RunEach("DROP TABLE IF EXISTS widened", "DROP TABLE IF EXISTS late", "CREATE TABLE late (id int)",
+			s.RunEach("INSERT INTO widened VALUES (1, 2)", "INSERT INTO late VALUES (1)", "DROP TABLE widened, late", "CREATE TABLE late (id int)",
 				"ALTER TABLE kept ADD note text", "INSERT INTO kept SELECT generate_series(21, 40), 'new'")
 			s.Want("20", "SELECT count(note) FROM kept")
-			log, err := os.ReadFile(c.LogFile("gateway-0"))
-			if testcluster.Check(t, err); !strings.Contains(string(log), `public.late, public.widened"`) {
-				t.Errorf("the gateway has not named the tables that differ:\n%s", log)
-			}
 		})
 	}
 }
@@ -165,14 +151,82 @@ func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
 	s.Want("t|t|t", "SELECT nextval('tags') > 40, nextval('copied_id_seq') BETWEEN 51 AND 1000, nextval('parents_id_seq') > 70")
 }
 
-func TestWhatAnAcceptedLossOnShardZeroLeaves(t *testing.T) {
+// The transaction's rows are hidden from a scan. Once it has ended, no value of its own may come again.
+func TestSequencesPassTheValuesOfAnOpenTransaction(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
+	c.Heal(t)
+	s, open := c.Session(t, 0), c.Session(t, 0)
+	s.RunEach("CREATE TABLE numbered (key int, n serial)", "SELECT create_distributed_table('numbered', 'key')")
+	far := s.Run("SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = 1")
+	loseCommits(t, c, 0, func() {
+		s.Run("SELECT setval('numbered_n_seq', 500)")
+		open.RunEach("BEGIN", "INSERT INTO numbered VALUES ("+far+")")
+	})
+	testcluster.Eventually(t, "an attempt to mend", func() bool {
+		log, _ := os.ReadFile(c.LogFile("gateway-0"))
+		return strings.Contains(string(log), "lock timeout") || strings.Contains(string(log), "in step again")
+	})
+	open.Run("COMMIT")
+	s.Run("SET sluice.retry_timeout = '2min'")
+	s.Want("502", "SELECT nextval('numbered_n_seq')")
+}
+
+func TestAShardRedoesTheSplitThatItHasLost(t *testing.T) {
+	for name, parent := range map[string]int{"its own": 0, "another's": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1, Splits: 1})
+			c.Heal(t)
+			s := c.Session(t, 0)
+			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY, n int UNIQUE)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT n, n FROM generate_series(1, 100) n")
+			loseCommits(t, c, 0, func() {
+				_, err := c.Split(t.Context(), parent, true, io.Discard)
+				testcluster.Check(t, err)
+				s.Run("ALTER TABLE kept ADD note text")
+			})
+			s.Run("SET sluice.retry_timeout = '2min'")
+			s.Want("100|100|2", "SELECT count(*), count(DISTINCT n), max(sluice.shard_of(id)) FROM kept")
+			s.Fails("23505", "INSERT INTO kept VALUES (101, 7, 'new')")
+		})
+	}
+}
+
+// No shard can redo these changes.
+func TestWhatStaysDifferentAfterALossIsRefused(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1})
 	c.Heal(t)
 	s := c.Session(t, 0)
-	loseCommits(t, c, 0, func() { s.Run("CREATE TABLE late (id int)") })
-	s.Run("SET sluice.retry_timeout = '60s'")
-	_, err := c.Connect(t, 0).Exec(t.Context(), "CREATE TABLE late (id int)")
-	testcluster.KnownBug(t, "lost-ddl-leaves-shards-different", err != nil)
+	s.RunEach("CREATE TABLE prices (id int PRIMARY KEY, price text)", "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE)", "CREATE VIEW dear AS TABLE prices",
+		"SELECT create_distributed_table('prices', 'id'), create_distributed_table('users', 'id')")
+	const keyOn = "SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = %d"
+	kept, lost := s.Run(keyOn, 1), s.Run(keyOn, 0)
+	s.Run("INSERT INTO prices VALUES (%s, 'none'), (%s, '1'); INSERT INTO users VALUES (%[1]s, 'taken')", lost, kept)
+	loseCommits(t, c, 0, func() {
+		s.RunEach("DROP VIEW dear", "DELETE FROM prices WHERE price = 'none'", "ALTER TABLE prices ALTER price TYPE int USING price::int", "CREATE VIEW dear AS SELECT id FROM prices",
+			"DELETE FROM users", "INSERT INTO users VALUES ("+kept+", 'taken')", "CREATE ROLE late LOGIN PASSWORD 'not for the log'")
+	})
+	s.Run("SET sluice.retry_timeout = '2min'")
+	s.Want("2", "SELECT count(*) FROM users WHERE email = 'taken'")
+	s.Fails("55000", "TABLE prices")
+	s.Fails("55000", "TABLE dear")
+	s.Fails("55000", "INSERT INTO prices VALUES (100)")
+	s.Fails("0A000", "INSERT INTO users VALUES (100, 'taken')")
+
+	s.Run("ALTER TABLE prices ALTER price TYPE text")
+	testcluster.Eventually(t, "a table that is alike again", func() bool {
+		_, err := s.Try("INSERT INTO prices VALUES (100)")
+		return err == nil
+	})
+	s.Fails("23505", "REINDEX TABLE users")
+	s.RunEach("DELETE FROM users WHERE id = "+lost, "REINDEX TABLE users", "INSERT INTO users VALUES (101, 'free')")
+	s.Fails("23505", "INSERT INTO users VALUES (100, 'taken')")
+
+	login := s.Config().Copy()
+	login.User, login.Password = "late", "not for the log"
+	conn, err := pgx.ConnectConfig(t.Context(), login)
+	testcluster.Check(t, err)
+	testcluster.Check(t, conn.Close(t.Context()))
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 1))).Want("f", `SELECT bool_or(position('not for the log' IN decode(s ->> 'SQL', 'base64')) > 0)
+		FROM sluice.schema_log, jsonb_array_elements(entry::jsonb -> 'Statements') s`)
 }
 
 func TestClusterWaitsWhenTheMetaNodesHaveLostTheirRecords(t *testing.T) {

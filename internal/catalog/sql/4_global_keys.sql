@@ -329,6 +329,7 @@ DECLARE
   made regprocedure;
 BEGIN
   PERFORM sluice.authorize(token);
+  DELETE FROM sluice.astray WHERE key = id;
   PERFORM pg_sluice.mute(tgconstraint, false) FROM sluice.key_triggers WHERE key = id AND tgconstraint <> 0;
   PERFORM pg_sluice.drop_trigger(oid) FROM sluice.key_triggers WHERE key = id;
   DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = to_regclass(pg_sluice.entries(id)) AND deptype = 'e';
@@ -480,7 +481,7 @@ $$;
 CREATE FUNCTION sluice.describe_global_keys(target oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_agg(jsonb_build_object('ID', id, 'Name', coalesce(filling.label, relname), 'Filling', nullif(filling.label IS NOT NULL, false), 'Parts', parts, 'Predicate', pg_get_expr(indpred, target),
-      'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid),
+      'NullsEqual', indnullsnotdistinct, 'Unfit', sluice.unfit_key(indexrelid), 'Violated', (SELECT true FROM sluice.astray WHERE key = id),
       'Calls', (SELECT array_agg(DISTINCT p.oid::bigint) FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid ([0-9]{5,10}) ', 'g') called
         JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')),
       'Exclusion', nullif(indisexclusion, false), 'Deferrable', nullif(condeferrable, false),

@@ -192,7 +192,7 @@ BEGIN
     'GlobalKeys', CASE WHEN placement.label = 'shard key' AND has.without_key THEN sluice.describe_global_keys(target) END,
     'ForeignKeys', CASE WHEN has.foreign_keys THEN sluice.describe_references(target) END,
     'Materialized', c.relkind = 'm', 'Partitioned', c.relkind = 'p', 'RowSecurity', c.relrowsecurity,
-    'Bounded', c.relpartbound::text LIKE '% :is_default false %',
+    'Bounded', c.relpartbound::text LIKE '% :is_default false %', 'Astray', (SELECT true FROM sluice.astray WHERE key = 'r' || target),
     'ForcesPolicies', CASE WHEN c.relrowsecurity AND c.relforcerowsecurity THEN true END,
     'Parent', (SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = target ORDER BY inhseqno LIMIT 1),
     'OtherParents', (SELECT array_agg(inhparent::bigint ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = target AND inhseqno > 1),

@@ -11,22 +11,51 @@ BEGIN
   RETURN (SELECT version FROM sluice.schema_version);
 END $$;
 
--- Takes a version that no shard has had. Whatever a gateway has cached, it then reads all descriptions anew. Shard 0 returns those.
-CREATE FUNCTION sluice.take_version(common bigint, token bytea) RETURNS json LANGUAGE plpgsql :PRIVILEGED AS $$
-BEGIN
-  PERFORM sluice.authorize(token), pg_sluice.lose_slots();
-  UPDATE sluice.schema_version SET version = common, dropped = common;
-  UPDATE sluice.objects SET version = common;
-  RETURN CASE WHEN sluice.own_shard() = 0 THEN sluice.changes(0) END;
-END $$;
-
--- Names the objects that this shard last heard of in another form than shard 0 has them in.
-CREATE FUNCTION sluice.differing(changes jsonb, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
+CREATE FUNCTION sluice.log_change(made bigint, entry text, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED :BY_INDEX AS $$
 BEGIN
   PERFORM sluice.authorize(token);
-  RETURN (SELECT string_agg(DISTINCT concat_ws('.', either ->> 'Schema', coalesce(either ->> 'Name', 'an operator or cast')), ', ')
-    FROM jsonb_each(nullif(changes -> 'Changed', 'null')) FULL JOIN sluice.objects USING (key), coalesce(value, description) either
-    WHERE value - 'Storage' - 'Fingerprint' IS DISTINCT FROM description - 'Storage' - 'Fingerprint'); -- TRUNCATE changes only those
+  INSERT INTO sluice.schema_log VALUES (made, nullif(entry, ''));
+  DELETE FROM sluice.schema_log WHERE version < made - 10000;
+END $$;
+
+-- The last version in the log, once any DDL that is in doubt has ended.
+CREATE FUNCTION sluice.last_logged(token bytea) RETURNS bigint LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM FROM sluice.schema_version FOR UPDATE;
+  RETURN (SELECT max(version) FROM sluice.schema_log);
+END $$;
+
+-- The same for a split.
+CREATE FUNCTION sluice.own_layout(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  PERFORM FROM sluice.schema_version FOR UPDATE;
+  RETURN (SELECT jsonb_build_object('Starts', starts, 'Strays', strays) FROM sluice.layout);
+END $$;
+
+-- Gives nothing unless the log has the given version too.
+CREATE FUNCTION sluice.logged_after(last bigint, token bytea) RETURNS SETOF sluice.schema_log LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  RETURN QUERY SELECT * FROM sluice.schema_log WHERE version > last AND EXISTS (SELECT FROM sluice.schema_log WHERE version = last) ORDER BY version LIMIT 1;
+END $$;
+
+-- Makes up for the next sluice.begin_change. A shard that catches up must not take on a version that others have, with other OIDs.
+CREATE FUNCTION sluice.keep_version(token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token);
+  UPDATE sluice.schema_version SET version = version - 1;
+END $$;
+
+-- Takes a version that no shard has had. Whatever a gateway has cached, it then reads all descriptions anew.
+-- What the shard has not redone by now, it never may, since clients go on from here. A move has lost rows of its twins.
+CREATE FUNCTION sluice.take_version(common bigint, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
+BEGIN
+  PERFORM sluice.authorize(token), pg_sluice.lose_slots(), sluice.log_change(common, '', token);
+  PERFORM sluice.drop_twins(moved, token) FROM unnest(ARRAY(SELECT DISTINCT built FROM sluice.twins)) moved;
+  UPDATE sluice.schema_version SET version = common, dropped = common;
+  UPDATE sluice.objects SET version = common;
 END $$;
 
 -- The columns that hold a sequence's values as it gave them, and those that refer to such a column.
@@ -47,9 +76,20 @@ WHERE relkind IN ('r', 'p') AND coalesce(nullif(typbasetype, 0), atttypid) = ANY
 
 -- Gives an object for sluice.pass_values, with the last of each sequence's values that this shard stores.
 -- A sequence's very last value was most likely set by hand, and would leave it none to give.
+-- It first waits for the open and prepared transactions that have drawn a value here, or written such a column.
 CREATE FUNCTION sluice.stored_values(token bytea) RETURNS jsonb LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  used record;
 BEGIN
   PERFORM sluice.authorize(token);
+  FOR used IN SELECT oid::regclass AS name, relowner::regrole AS owner FROM pg_class
+    WHERE relkind = 'S' AND oid IN (SELECT relation FROM pg_lock_status() WHERE mode = 'RowExclusiveLock')
+  LOOP
+    EXECUTE format('ALTER SEQUENCE %s OWNER TO %s', used.name, used.owner); -- LOCK takes no sequence
+  END LOOP;
+  FOR used IN SELECT DISTINCT relation::regclass AS name FROM sluice.numbered_columns LOOP
+    EXECUTE format('LOCK %s IN SHARE MODE', used.name);
+  END LOOP;
   RETURN (SELECT coalesce(jsonb_object_agg(name, last), '{}') FROM (
     SELECT sequence::regclass::text AS name, CASE WHEN seqincrement > 0 THEN max(stored) ELSE min(stored) END AS last
     FROM sluice.numbered_columns JOIN pg_sequence ON seqrelid = sequence, CAST(sluice.run_as_owner(relation,

@@ -64,6 +64,11 @@ type change struct {
 	// remade is what keepDerived has done to stored code.
 	remade []remaking
 	replacement
+	// followed is what the other shards have run of a block, and logged replaces the log's entry for the statement (history.go).
+	followed []shardwire.Statement
+	logged   *entry
+	// route, if set, is the way of the rows that are copied.
+	route *route
 	// uncopied is the latest of shard 0's descriptions, until the other shards have been sent it.
 	uncopied string
 }
@@ -211,7 +216,7 @@ func (c *change) apply(k kind, onFirst, onOthers []shardwire.Statement) error {
 	if err != nil {
 		return err
 	}
-	if err := c.finishOnOthers(rest, revived, saved); err != nil {
+	if err := c.finishOnOthers(rest, c.logging(k, begin, onOthers), revived, saved); err != nil {
 		return err
 	}
 	for _, step := range []func() error{c.alignCopiedIndexes, c.checkAttachedIndexes, c.alignKeyIndexes, c.checkLookups,
@@ -260,7 +265,7 @@ func (c *change) applyOnFirst(begin shardwire.Statement, statements []shardwire.
 }
 
 // finishOnOthers runs what is left of the other shards' part. All that shard 0 still needs goes in the same round trip.
-func (c *change) finishOnOthers(rest []shardwire.Statement, revivedOnFirst string, saved savepoints) error {
+func (c *change) finishOnOthers(rest, logging []shardwire.Statement, revivedOnFirst string, saved savepoints) error {
 	var onFirst []shardwire.Statement
 	if saved >= onFirstOnly {
 		onFirst = append(onFirst, release)
@@ -270,10 +275,10 @@ func (c *change) finishOnOthers(rest []shardwire.Statement, revivedOnFirst strin
 	}
 	rest = append(rest, c.finishing()...)
 	finishAt, types, declaration := len(rest)-1, c.newTypes(), c.declaration()
-	if rest = slices.Concat(rest, c.copies(), declaration); types != nil {
+	if rest = slices.Concat(rest, c.copies(), logging, declaration); types != nil {
 		rest = append(rest, privileged("type_oids", asJSON(typeNames(types))))
 	}
-	replies, err := c.sendBeside(append(onFirst, declaration...), c.others(), rest...)
+	replies, err := c.sendBeside(slices.Concat(onFirst, logging, declaration), c.others(), rest...)
 	if err != nil {
 		return err
 	}

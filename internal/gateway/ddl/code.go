@@ -98,6 +98,7 @@ var errSchemasDiffer = sqlerr.Unsupported("Let the DDL depend on the system cata
 // followAlike runs statements on the other shards, after an opening one, and checks that they changed what shard 0's block did.
 func (c *change) followAlike(opening shardwire.Statement, statements []shardwire.Statement) error {
 	all, err := c.follow(opening, statements)
+	c.followed = statements
 	if slices.ContainsFunc(all, c.notes.differ) {
 		return errSchemasDiffer
 	}

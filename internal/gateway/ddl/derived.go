@@ -77,13 +77,17 @@ func newBodies(cat *catalog.Catalog) (remakings []remaking) {
 // It also returns those tables' keys.
 func newCues(cat *catalog.Catalog) (remakings []remaking, keys []string) {
 	for _, r := range cat.Relations() {
-		if wanted := cat.WantedCues(r); wanted != r.Cues {
-			call := remaking{"set_cues", r.QualifiedName()}
-			for _, kinds := range []catalog.Write{wanted.Before, wanted.After, wanted.Turn, wanted.Statement} {
-				call = append(call, strconv.Itoa(int(kinds)))
-			}
-			remakings, keys = append(remakings, call), append(keys, r.ObjectKey())
+		if cat.WantedCues(r) != r.Cues {
+			remakings, keys = append(remakings, cuesFor(cat, r)), append(keys, r.ObjectKey())
 		}
 	}
 	return remakings, keys
+}
+
+func cuesFor(cat *catalog.Catalog, r *catalog.Relation) remaking {
+	wanted, call := cat.WantedCues(r), remaking{"set_cues", r.QualifiedName()}
+	for _, kinds := range []catalog.Write{wanted.Before, wanted.After, wanted.Turn, wanted.Statement} {
+		call = append(call, strconv.Itoa(int(kinds)))
+	}
+	return call
 }

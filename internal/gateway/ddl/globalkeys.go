@@ -34,7 +34,7 @@ func (c *change) keepGlobalKeys() error {
 	stale := map[uint32][]catalog.TableKey{}
 	for _, id := range slices.Sorted(maps.Keys(is)) {
 		switch k, old := is[id], was[id].GlobalKey; {
-		case slices.Contains(kept, id):
+		case slices.Contains(kept, id), k.Violated && !c.reindexes(k):
 		case !k.Built && old != nil && old.Built && c.Tree.GetTruncateStmt() != nil:
 			emptied = append(emptied, id)
 		case old != nil && old.Filling && !k.Filling && c.filled != id, !k.Built || c.mayHaveRewritten(k.Table) || c.relabels(k) || c.moveOf(k) != nil:

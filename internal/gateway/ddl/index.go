@@ -94,7 +94,12 @@ func (c *change) skipIndex(s *pg.IndexStmt) error {
 func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) (err error) {
 	scaffold := catalog.Name{Schema: table.Schema, Name: scaffoldName(table.OID)}
 	s = tree.Clone(s)
-	s.Idxname, s.IfNotExists = scaffold.Name, false
+	s.Idxname, s.IfNotExists, s.Concurrent = name, false, false
+	plain, err := tree.Print(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}})
+	if err != nil {
+		return err
+	}
+	s.Idxname, s.Concurrent = scaffold.Name, true
 	build := c.own()
 	if build.SQL, err = tree.Print(&pg.Node{Node: &pg.Node_IndexStmt{IndexStmt: s}}); err != nil {
 		return err
@@ -106,7 +111,10 @@ func (c *change) buildAs(name string, table *catalog.Relation, s *pg.IndexStmt) 
 		err = c.fillKey(table, scaffold, name)
 	}
 	if err == nil {
-		err = c.conclude(func(own *change) error { return own.publishIndex(scaffold, name, c.filled) })
+		err = c.conclude(func(own *change) error {
+			own.logged = c.entryOf(single, privileged("begin_change", string(single), ""), sql(plain))
+			return own.publishIndex(scaffold, name, c.filled)
+		})
 	}
 	if err == nil {
 		return nil

@@ -18,6 +18,16 @@ import (
 // moveChunk is how many bytes of rows are collected for a shard before they are sent.
 const moveChunk = 32 << 10
 
+// route is the shard whose rows are copied, and those that get them.
+type route struct{ from, to []int }
+
+func (c *change) way() route {
+	if c.route != nil {
+		return *c.route
+	}
+	return route{first, c.others()}
+}
+
 // shardOf returns the SQL for the shard of a row of r.
 func shardOf(r *catalog.Relation) string {
 	key := r.KeyColumn()
@@ -85,7 +95,7 @@ func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog
 	var generated []string
 	var columns []catalog.Column
 	if slices.ContainsFunc(r.Columns, func(column catalog.Column) bool { return column.Generated }) {
-		replies, err := c.send(c.others(), privileged("stop_generating", r.QualifiedName()))
+		replies, err := c.send(c.way().to, privileged("stop_generating", r.QualifiedName()))
 		if err != nil {
 			return err
 		}
@@ -101,7 +111,7 @@ func (c *change) withStoredColumns(r *catalog.Relation, copyRows func(r *catalog
 	if err := copyRows(r, columns); err != nil || len(generated) == 0 {
 		return err
 	}
-	return c.do(c.others(), privileged("resume_generating", r.QualifiedName(), asJSON(generated)))
+	return c.do(c.way().to, privileged("resume_generating", r.QualifiedName(), asJSON(generated)))
 }
 
 // listColumns returns the columns' names, and what to select so that their values read back the same.
@@ -142,13 +152,13 @@ func (c *change) copyAsOwner(r *catalog.Relation, columns []catalog.Column) erro
 	if err := c.do(c.all(), privileged("open_stage")); err != nil {
 		return err
 	}
-	if err := c.do(first, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', ROW(%s)) FROM ONLY %s moved", target, row, table))); err != nil {
+	if err := c.do(c.way().from, asOwner(r, fmt.Sprintf("INSERT INTO sluice.stage SELECT %s, pg_catalog.format('%%s', ROW(%s)) FROM ONLY %s moved", target, row, table))); err != nil {
 		return err
 	}
 	if err := c.copyOut("SELECT shard, line FROM sluice.stage", "sluice.stage", "line", byNumber); err != nil {
 		return err
 	}
-	if err := c.do(c.others(), asOwner(r, fmt.Sprintf(`INSERT INTO %[3]s OVERRIDING SYSTEM VALUE
+	if err := c.do(c.way().to, asOwner(r, fmt.Sprintf(`INSERT INTO %[3]s OVERRIDING SYSTEM VALUE
 		SELECT %[2]s FROM (SELECT (parsed).* FROM (SELECT line::%[1]s AS parsed FROM sluice.stage OFFSET 0) lines) moved`, table, list, withColumns(table, list)))); err != nil {
 		return err
 	}
@@ -172,11 +182,11 @@ func byNumber(line []byte) (shard int, row []byte, err error) {
 	return shard, row, err
 }
 
-// copyOut streams a query's rows from shard 0 into the listed columns of a table on the other shards.
+// copyOut streams a query's rows into the listed columns of a table on other shards. Unless all go to every one, they come from shard 0.
 func (c *change) copyOut(query, table, list string, sort sorter) error {
-	parts := []txn.Statement{c.part(sql("COPY ("+query+") TO STDOUT (ENCODING 'UTF8')"), 0, false)}
+	parts := []txn.Statement{c.part(sql("COPY ("+query+") TO STDOUT (ENCODING 'UTF8')"), c.way().from[0], false)}
 	in := shardwire.Statement{SQL: fmt.Sprintf("COPY %s FROM STDIN (ENCODING 'UTF8')", withColumns(table, list)), Options: shardwire.CopiesIn}
-	for _, shard := range c.others() {
+	for _, shard := range c.way().to {
 		parts = append(parts, c.part(in, shard, true))
 	}
 	run, err := c.start(parts)
@@ -184,11 +194,11 @@ func (c *change) copyOut(query, table, list string, sort sorter) error {
 		return err
 	}
 	defer run.Close()
-	if err := relay(run, c.after.Shards, sort); err != nil {
+	if err := relay(run, len(parts), sort); err != nil {
 		return tidy(err, false)
 	}
-	for _, shard := range c.others() {
-		if _, err := c.shelf.read(run, shard); err != nil {
+	for i := 1; i < len(parts); i++ {
+		if _, err := c.shelf.read(run, i); err != nil {
 			return tidy(err, false)
 		}
 	}

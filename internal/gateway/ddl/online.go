@@ -224,6 +224,7 @@ func (c *change) makeTwins(moves []*twin.Move) error {
 		if own.narrow = true; own.before.Revision() == c.reviewed {
 			made = c.reviewed + 1 // twins need no review
 		}
+		own.logged = new(entry)
 		return own.apply(single, makes, makes)
 	})
 	c.reviewed = made
@@ -298,6 +299,7 @@ func (c *change) dropTwins(ctx context.Context, table uint32) error {
 		}
 		own.Tree, own.narrow = tree.Node(new(pg.SelectStmt)), true // the reaper has no statement
 		drop := []shardwire.Statement{twin.Drop(table)}
+		own.logged = new(entry)
 		return own.apply(single, drop, drop)
 	})
 }

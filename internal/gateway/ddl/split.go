@@ -2,7 +2,10 @@ package ddl
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -96,4 +99,57 @@ func (c *change) leaveOneShard(split shardwire.Statement, review Review) error {
 		own.Txn.Record()
 		return own.do(first, privileged("leave_for_child", asJSON(append(c.remade, remaking{"copy_changes", c.uncopied}))))
 	})
+}
+
+// layout is the result of sluice.own_layout.
+type layout struct {
+	Starts []uint32
+	Strays bool
+}
+
+var errSweeping = errors.New("a shard is still deleting the rows that a split has given away")
+
+// redoSplits gives all shards the layout with the most ranges. It fails while one that has had a loss holds another's rows, since gateways may not expect any.
+func (m *mender) redoSplits() error {
+	layouts := make([]layout, len(m.Lost))
+	err := m.own.aside(m.options(), func(c *change) error {
+		replies, err := c.send(c.all(), privileged("own_layout"))
+		for shard := 0; shard < len(layouts) && err == nil; shard++ {
+			err = json.Unmarshal([]byte(replies[0][shard].value()), &layouts[shard])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	starts := slices.MaxFunc(layouts, func(a, b layout) int { return len(a.Starts) - len(b.Starts) }).Starts
+	var sweeping error
+	for shard, own := range layouts {
+		for child := len(own.Starts); child < len(starts); child++ {
+			parent := parentOf(starts[:child], starts[child])
+			own.Strays = own.Strays || parent == shard
+			err := m.own.aside(m.options(), func(c *change) error {
+				c.Txn.Record()
+				c.locked = true
+				return c.do([]int{shard}, privileged("split_shard", strconv.Itoa(parent), strconv.Itoa(child)))
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if own.Strays && m.Lost[shard] {
+			sweeping = errSweeping
+		}
+	}
+	return sweeping
+}
+
+// parentOf returns the shard whose range had a hash.
+func parentOf(starts []uint32, hash uint32) (parent int) {
+	for shard, start := range starts {
+		if start <= hash && start > starts[parent] {
+			parent = shard
+		}
+	}
+	return parent
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,7 +113,7 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	if a.setsConstraintsMidway() {
 		return nil, errConstraintsAcrossShards
 	}
-	if err := a.checkTemporaryInCode(); err != nil {
+	if err := cmp.Or(a.checkTemporaryInCode(), a.catalog.CheckAlike(a.reach.footprint)); err != nil {
 		return nil, err
 	}
 	if a.sets != nil {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -112,7 +113,7 @@ func (s source) analyze(node *pg.Node) (*analysis, error) {
 	if a.recallsShared = errors.Is(t.refusal, ErrRecalls); t.refusal != nil && !a.recallsShared {
 		return nil, t.refusal
 	}
-	if err := a.checkTemporaryInCode(); err != nil {
+	if err := cmp.Or(a.checkTemporaryInCode(), a.catalog.CheckAlike(a.reach.footprint)); err != nil {
 		return nil, err
 	}
 	if tree.Any(node, func(n *pg.Node) bool { return n.GetCurrentOfExpr() != nil }) {

@@ -120,8 +120,8 @@ func (b *branch) readOutcome() {
 func (b *branch) getBackend() *core.Failure {
 	t, r := b.t, b.Request
 	switch {
-	case b.drawsTooSoon():
-		return core.Restart(shardwire.Unavailable, errSequencesLag.Error())
+	case b.comesTooSoon():
+		return core.Restart(shardwire.Unavailable, errUnmended.Error())
 	case b.backend != nil:
 		return nil
 	case b.Job.Begin == core.BeginOwn:

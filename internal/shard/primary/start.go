@@ -71,7 +71,7 @@ func (t *term) start() error {
 		{"start the core", t.startCore},
 		{"take over spare backends", t.takeSpares},
 		{"await the barrier", t.AwaitBarrier},
-		{"hold slots and sequences after a loss", t.admitLoss},
+		{"hold clients back after a loss", t.admitLoss},
 		// The barrier ran beside the steps above, whose commits no outbox knows of.
 		{"make the setup durable", func() error { return t.Log.Sync(t.ctx) }},
 		{"recover prepared transactions", t.recoverPrepared},
