@@ -45,7 +45,7 @@ That captures for the feed carry the schema's version in their ids was found by 
 
 ## Cost
 
-COSTS
+Each statement of DDL inserts one row of about 450 bytes on each shard, in a round trip that it made anyway. That took 16 to 21 µs in PostgreSQL, beside 65 ms for a whole statement on four shards of a crowded machine. A cluster of one shard logs nothing. Planning looks at one flag for each relation, and running a statement at one on the shard.
 
 After a loss, the shard is away until every table with a key across shards has been read. Reading only what the lost commits touched would need those commits.
 

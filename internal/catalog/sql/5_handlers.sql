@@ -3,53 +3,72 @@
 CREATE FUNCTION sluice.is_disk_fault(code text, message text) RETURNS boolean LANGUAGE sql IMMUTABLE
   RETURN (code || message) COLLATE "C" ~ '^(58...|XX...|42501|42809)could not (access status of|[^"]+"(base|global)/)';
 
--- Returns a command with that check in its DO blocks.
-CREATE FUNCTION sluice.passing_faults(command text) RETURNS text LANGUAGE plpgsql STRICT
+-- Returns a command with that check in its DO blocks. In such a block's body, each EXECUTE is passed through this function in turn.
+CREATE FUNCTION sluice.passing_faults(source text, is_body boolean DEFAULT false) RETURNS text LANGUAGE plpgsql STRICT
   SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
-  block CONSTANT text := '(?<=^|;|\mbegin|\mthen|\melse|\mloop)\s*\mdo\s*(?:language\s+(?:plpgsql|"{9})\s*)?(e?"+)(?=\s*(?:language\s+(?:plpgsql|"{9})\s*)?(?:;|$))';
-  masked text COLLATE "C";
+  covering CONSTANT text[] := '{sqlstate, others, system_error, io_error, undefined_file, internal_error, data_corrupted,
+    syntax_error_or_access_rule_violation, insufficient_privilege, wrong_object_type}';
+  word text COLLATE "C";
+  before text := ';';
+  -- The word that began the clause which is being read, if any. It is wanted if it is to change.
+  clause text;
+  is_wanted boolean;
+  depth integer;
+  -- These are places: the word's, that of the clause's operand and of its end, and that of all that is not in the result yet.
+  place integer;
+  beyond integer := 1;
   first integer;
-  beyond integer;
-  body text;
+  last integer;
+  done integer := 1;
+  result text[];
+  replacement text;
 BEGIN
-  IF command COLLATE "C" !~* '\m(exception|execute)\M' THEN
-    RETURN command;
+  IF source COLLATE "C" !~* '\m(exception|execute)\M' THEN
+    RETURN source;
   END IF;
-  masked := sluice.masked(command);
-  FOR n IN REVERSE regexp_count(masked, block, 1, 'i') .. 1 LOOP
-    first := regexp_instr(masked, block, 1, n, 0, 'i', 1);
-    beyond := regexp_instr(masked, block, 1, n, 1, 'i', 1);
-    EXECUTE 'SELECT ' || substr(command, first, beyond - first) INTO body;
-    command := overlay(command PLACING ' ' || quote_literal(sluice.passing_faults(sluice.body_passing_faults(body))) FROM first FOR beyond - first);
-  END LOOP;
-  RETURN command;
-END $$;
-
--- The body's own EXECUTEs are passed through sluice.passing_faults in turn. A later handler looks like a branch of CASE, but for its conditions.
-CREATE FUNCTION sluice.body_passing_faults(body text) RETURNS text LANGUAGE plpgsql STRICT
-  SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-DECLARE
-  site CONSTANT text := '(?:(?<=\mexception|;|\mthen)\s*\mwhen\s+(?:\w+\s+or\s+)*(?:sqlstate\s*"+|others|system_error|io_error|undefined_file|internal_error|data_corrupted|'
-    'syntax_error_or_access_rule_violation|insufficient_privilege|wrong_object_type)(?:\s+or\s+(?:sqlstate\s*"+|\w+))*\s*\mthen\M'
-    '|(?<=;|\mbegin|\mthen|\melse|\mloop)\s*\mexecute\M(?!\s*[:=.[]))';
-  masked CONSTANT text COLLATE "C" := sluice.masked(body);
-  beyond integer;
-  operand text COLLATE "C";
-BEGIN
-  FOR n IN REVERSE regexp_count(masked, site, 1, 'i') .. 1 LOOP
-    beyond := regexp_instr(masked, site, 1, n, 1, 'i');
-    IF lower(substr(masked, beyond - 4, 4)) = 'then' THEN
-      body := overlay(body PLACING ' IF sluice.is_disk_fault(SQLSTATE, SQLERRM) THEN RAISE; END IF;' FROM beyond FOR 0);
-      CONTINUE;
+  FOR word IN SELECT lower(token[1]) FROM regexp_matches(sluice.masked(source) || ';' COLLATE "C", '[eE]?"+|\w+|\s+|.', 'g') token LOOP
+    place := beyond;
+    beyond := place + length(word);
+    CONTINUE WHEN word ~ '^\s';
+    IF clause IS NULL THEN
+      IF word = 'when' AND before IN ('exception', ';', 'then')
+        OR (word = 'do' OR word = 'execute' AND is_body) AND before IN (';', 'begin', 'then', 'else', 'loop')
+      THEN
+        clause := word; is_wanted := false; depth := 0; first := beyond;
+      END IF;
+    ELSIF clause = 'when' THEN -- a later handler looks like a branch of CASE, but for its conditions
+      is_wanted := is_wanted OR word = ANY (covering) AND before IN ('when', 'or');
+      IF word = 'then' AND is_wanted THEN
+        first := beyond; last := beyond;
+        replacement := ' IF sluice.is_disk_fault(SQLSTATE, SQLERRM) THEN RAISE; END IF;';
+      END IF;
+      clause := CASE WHEN word <> 'then' AND word ~ '^[\w"]' THEN clause END;
+    ELSIF clause = 'execute' THEN
+      depth := depth + CASE word WHEN '(' THEN 1 WHEN ')' THEN -1 ELSE 0 END;
+      IF NOT is_wanted AND word IN (':', '=', '.', '[') THEN -- it is a variable
+        clause := NULL;
+      ELSIF depth = 0 AND word IN ('into', 'using', ';') THEN
+        clause := NULL; last := place;
+        replacement := format(' sluice.passing_faults((SELECT %s)::pg_catalog.text) ', substr(source, first, last - first));
+      END IF;
+      is_wanted := true;
+    ELSIF word = ';' AND is_wanted THEN
+      clause := NULL;
+      EXECUTE 'SELECT ' || substr(source, first, last - first) INTO replacement;
+      replacement := ' ' || quote_literal(sluice.passing_faults(replacement, true));
+    ELSIF before = 'language' THEN
+      clause := CASE WHEN lower(substr(source, place, beyond - place)) ~ '^["'']?plpgsql["'']?$' THEN clause END;
+    ELSIF word ~ '"$' AND NOT is_wanted THEN
+      is_wanted := true; first := place; last := beyond;
+    ELSIF word <> 'language' THEN
+      clause := NULL;
     END IF;
-    -- It ends at the first of these that is in no parentheses.
-    FOR i IN 1 .. regexp_count(masked, '\m(into|using)\M|;', beyond, 'i') LOOP
-      operand := substr(masked, beyond, regexp_instr(masked, '\m(into|using)\M|;', beyond, i, 0, 'i') - beyond);
-      EXIT WHEN regexp_count(operand, '[(]') = regexp_count(operand, '[)]');
-    END LOOP;
-    CONTINUE WHEN operand IS NULL;
-    body := overlay(body PLACING format(' sluice.passing_faults((SELECT %s)::pg_catalog.text) ', substr(body, beyond, length(operand))) FROM beyond FOR length(operand));
+    IF replacement IS NOT NULL THEN
+      result := result || substr(source, done, first - done) || replacement;
+      done := last; replacement := NULL;
+    END IF;
+    before := word;
   END LOOP;
-  RETURN body;
+  RETURN array_to_string(result || substr(source, done), '');
 END $$;
