@@ -16,10 +16,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/sluicedb/sluice/internal/shard/commit"
 	"github.com/sluicedb/sluice/internal/shard/pool"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/timestamp"
@@ -29,6 +27,16 @@ import (
 
 // packsSQL gives the packs near id.session and id.seq.
 var packsSQL = `LATERAL (SELECT array_agg(first) AS firsts, array_agg(commits) AS commits FROM sluice.outcome_packs p WHERE ` + pack.MayHoldSQL + `) AS packs`
+
+// idsSQL gives the ids that columns has taken apart.
+const idsSQL = `unnest($1::bigint[], $2::bigint[], $3::bigint[]) WITH ORDINALITY AS id(session, seq, issued, n)`
+
+func columns(ids []txid.ID) (sessions, seqs, issued []int64) {
+	for _, id := range ids {
+		sessions, seqs, issued = append(sessions, int64(id.Session)), append(seqs, int64(id.Seq)), append(issued, int64(id.Issued))
+	}
+	return sessions, seqs, issued
+}
 
 // QueueRecord queues the outcome row on the backend that is about to commit.
 // It fails with a unique violation if the id is fenced.
@@ -46,7 +54,8 @@ type Store struct {
 	ctx context.Context
 	db  *pgxpool.Pool
 	// Reads do not wait behind fences, which may wait for a commit under way.
-	reads, fences queue
+	reads, fences queue[shardwire.Findings, shardwire.Finding]
+	rows          queue[[]reading, reading]
 }
 
 // Open returns the store and its watermark.
@@ -55,49 +64,7 @@ func Open(ctx context.Context, db *pgxpool.Pool) (*Store, uint32, error) {
 	if err := db.QueryRow(ctx, `SELECT watermark FROM sluice.retention`).Scan(&watermark); err != nil {
 		return nil, 0, err
 	}
-	return &Store{ctx: ctx, db: db}, watermark, nil
-}
-
-// Read returns a transaction's row, or nil if it surely has none.
-func (s *Store) Read(id txid.ID) (*commit.Outcome, error) {
-	var row commit.Outcome
-	var found, purged bool
-	err := s.db.QueryRow(s.ctx, `
-		SELECT o.seq IS NOT NULL, $3::bigint < r.purged, o.attempt IS NULL,
-		       coalesce(o.attempt, 0), coalesce(o.tick, 0), coalesce(o.counter, 0), o.result
-		FROM sluice.retention r LEFT JOIN sluice.outcomes o ON o.session = $1 AND o.seq = $2`,
-		int64(id.Session), int64(id.Seq), id.Issued,
-	).Scan(&found, &purged, &row.Fence, &row.N, &row.At.Tick, &row.At.Counter, &row.Rows)
-	if err != nil {
-		return nil, err
-	} else if !row.Fence {
-		return &row, nil
-	}
-	// A commit is packed before its row goes.
-	var near nearby
-	err = s.db.QueryRow(s.ctx, `SELECT $3::bigint < r.purged, packs.* FROM sluice.retention r, (VALUES ($1::bigint, $2::bigint)) AS id(session, seq), `+packsSQL,
-		int64(id.Session), int64(id.Seq), id.Issued).Scan(&purged, &near.firsts, &near.commits)
-	if err != nil && !predatesPacks(err) {
-		return nil, err
-	}
-	switch packed, err := near.find(id.Key); {
-	case err != nil:
-		return nil, err
-	case packed != nil:
-		return &commit.Outcome{N: packed.N, At: packed.At, Rows: shardwire.Rows(packed.Result)}, nil
-	case purged: // a fence may have outlived a commit's pack
-		return nil, commit.ErrExpired
-	case found:
-		return &row, nil
-	}
-	return nil, nil
-}
-
-// predatesPacks recognises the data of an earlier release, whose prepared transactions are resolved before it is upgraded.
-func predatesPacks(err error) bool {
-	const undefinedTable = "42P01"
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && e.Code == undefinedTable
+	return &Store{ctx: ctx, db: db, rows: queue[[]reading, reading]{eager: true}}, watermark, nil
 }
 
 // Lookup answers for each id, after fencing those without a row if asked to.
@@ -111,18 +78,14 @@ func (s *Store) Lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 }
 
 func (s *Store) lookup(q shardwire.Lookup) (shardwire.Findings, error) {
-	var sessions, seqs, issued []int64
-	for _, id := range q.IDs {
-		sessions, seqs, issued = append(sessions, int64(id.Session)), append(seqs, int64(id.Seq)), append(issued, int64(id.Issued))
-	}
-	const ids = `unnest($1::bigint[], $2::bigint[], $3::bigint[]) WITH ORDINALITY AS id(session, seq, issued, n)`
+	sessions, seqs, issued := columns(q.IDs)
 	if q.Fence {
 		// A fence must outlive its session, which may renew the id and commit under it at any time.
 		// A row that is already there is locked, so this commit waits for its replication too.
 		// Inserting in key order keeps concurrent lookups from deadlocking.
 		_, err := s.db.Exec(s.ctx, `
 			INSERT INTO sluice.outcomes AS o (session, seq, issued)
-			SELECT session, seq, least(max(issued) + $4, 2147483647) FROM `+ids+` GROUP BY 1, 2 ORDER BY 1, 2
+			SELECT session, seq, least(max(issued) + $4, 2147483647) FROM `+idsSQL+` GROUP BY 1, 2 ORDER BY 1, 2
 			ON CONFLICT (session, seq) DO UPDATE SET issued = excluded.issued
 			WHERE o.attempt IS NULL AND o.issued < excluded.issued`, sessions, seqs, issued, int64(txid.SeriesLife/time.Second))
 		if err != nil {
@@ -131,7 +94,7 @@ func (s *Store) lookup(q shardwire.Lookup) (shardwire.Findings, error) {
 	}
 	// One snapshot shows the watermark, the rows and the packs.
 	rows, _ := s.db.Query(s.ctx, `
-		SELECT r.watermark, o.issued, o.attempt IS NOT NULL, packs.* FROM sluice.retention r, `+ids+`
+		SELECT r.watermark, o.issued, o.attempt IS NOT NULL, packs.* FROM sluice.retention r, `+idsSQL+`
 		LEFT JOIN LATERAL (SELECT * FROM sluice.outcomes WHERE session = id.session AND seq = id.seq LIMIT 1) o ON true, `+packsSQL+`
 		ORDER BY n`, sessions, seqs, issued)
 	asked := q.IDs

@@ -14,26 +14,29 @@ func gather(gateways int) time.Duration {
 	return min(time.Duration(gateways-1)*each, most)
 }
 
-// queue answers all the lookups of one kind that wait with one statement. Each gateway has one in flight, which bounds it.
-type queue struct {
+// queue answers all the lookups of one kind that wait with one statement. Each gateway has one in flight,
+// and each prepared branch one question, which bounds it.
+type queue[Answers ~[]A, A any] struct {
+	// eager makes no pause between two statements.
+	eager bool
 	// asking is held by the lookup that asks for the rest, and guards notBefore.
 	asking    sync.Mutex
 	notBefore time.Time
 	mu        sync.Mutex
-	waiting   []*queued
+	waiting   []*queued[Answers]
 }
 
-type queued struct {
+type queued[Answers any] struct {
 	shardwire.Lookup
 	// The rest is guarded by queue.asking.
 	done     bool
-	findings shardwire.Findings
+	findings Answers
 	err      error
 }
 
 // ask returns q's findings, once some call of lookup has covered it.
-func (f *queue) ask(q shardwire.Lookup, lookup func(shardwire.Lookup) (shardwire.Findings, error)) (shardwire.Findings, error) {
-	own := &queued{Lookup: q}
+func (f *queue[Answers, A]) ask(q shardwire.Lookup, lookup func(shardwire.Lookup) (Answers, error)) (Answers, error) {
+	own := &queued[Answers]{Lookup: q}
 	f.mu.Lock()
 	f.waiting = append(f.waiting, own)
 	f.mu.Unlock()
@@ -50,13 +53,15 @@ func (f *queue) ask(q shardwire.Lookup, lookup func(shardwire.Lookup) (shardwire
 				member.findings, findings = findings[:len(member.IDs)], findings[len(member.IDs):]
 			}
 		}
-		f.notBefore = time.Now().Add(gather(len(group)))
+		if !f.eager {
+			f.notBefore = time.Now().Add(gather(len(group)))
+		}
 	}
 	return own.findings, own.err
 }
 
 // take returns the oldest lookups that fit into one.
-func (f *queue) take() (group []*queued, merged shardwire.Lookup) {
+func (f *queue[Answers, A]) take() (group []*queued[Answers], merged shardwire.Lookup) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	merged.Fence = f.waiting[0].Fence

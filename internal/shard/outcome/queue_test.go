@@ -13,7 +13,7 @@ import (
 
 func TestManyGatewaysShareTheStatementsOfTheirLookups(t *testing.T) {
 	const gateways, each = 100, 5
-	var f queue
+	var f queue[shardwire.Findings, shardwire.Finding]
 	var statements atomic.Int64
 	lookup := func(q shardwire.Lookup) (findings shardwire.Findings, _ error) {
 		statements.Add(1)
@@ -41,7 +41,7 @@ func TestManyGatewaysShareTheStatementsOfTheirLookups(t *testing.T) {
 }
 
 func TestOneGatewaysLookupsMakeNoPause(t *testing.T) {
-	var f queue
+	var f queue[shardwire.Findings, shardwire.Finding]
 	_, err := f.ask(shardwire.Lookup{IDs: make([]txid.ID, 16)}, func(q shardwire.Lookup) (shardwire.Findings, error) {
 		return make(shardwire.Findings, len(q.IDs)), nil
 	})

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -168,5 +169,37 @@ func TestOutcomesAreReadBeforeAnUpgrade(t *testing.T) {
 	c.Session++
 	if row, err := s.Read(c.ID); row != nil || err != nil {
 		t.Errorf("an unused id reads as %v, %v", row, err)
+	}
+}
+
+func TestQuestionsThatComeTogetherShareTheirStatements(t *testing.T) {
+	s := open(t, "1_first.sql", "9_outcome_packs.sql")
+	records := commitForAnHour(t, s, 2)[:50]
+	s.rows.asking.Lock()
+	var asking sync.WaitGroup
+	for _, r := range records {
+		asking.Go(func() {
+			if row, err := s.Read(r.ID); row == nil || row.At != r.At {
+				t.Errorf("%v reads as %v, %v", r.ID, row, err)
+			}
+		})
+		asking.Go(func() {
+			stranger := r.ID
+			stranger.Session++
+			if row, err := s.Read(stranger); row != nil || err != nil {
+				t.Errorf("a stranger reads as %v, %v", row, err)
+			}
+		})
+	}
+	for waiting := 0; waiting < 2*len(records); time.Sleep(time.Millisecond) {
+		s.rows.mu.Lock()
+		waiting = len(s.rows.waiting)
+		s.rows.mu.Unlock()
+	}
+	before := s.db.Stat().AcquireCount()
+	s.rows.asking.Unlock()
+	asking.Wait()
+	if statements := s.db.Stat().AcquireCount() - before; statements != 2 {
+		t.Errorf("%d statements", statements)
 	}
 }
