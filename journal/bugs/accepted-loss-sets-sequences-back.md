@@ -14,4 +14,6 @@ Skipping a fixed number of values would need no scan, but nothing says how many 
 
 **The rest of it**, from a model's reading: the scan saw no row of a transaction that was still open or prepared. It now first locks each numbered table against writers, and each sequence's copy that anyone has drawn from. No new draw can succeed meanwhile, so those are all who hold a value. Ending such transactions would be quicker, but a prepared one cannot be ended. The wait gives up each second, since the table's other writers queue behind it. Shard 0 now serves nobody [until all is mended](../mending.md).
 
+**A regression**, found by a model that tested the operator's tools: a sequence that had been restarted and not drawn from has no last value, which counted as behind, so it was set *back* to another shard's largest. It is now compared by its next value. Shard 0's own rows count too, since it may have lost the `setval` that followed their load.
+
 **Tests.** `TestSequencesPassTheStoredValuesAfterAnAcceptedLoss` and `TestSequencesPassTheValuesOfAnOpenTransaction`.

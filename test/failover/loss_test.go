@@ -132,8 +132,11 @@ func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
 		"CREATE SEQUENCE tags", "CREATE DOMAIN tag AS int DEFAULT nextval('tags')",
 		"CREATE TABLE children (key int, parent int REFERENCES parents, tag tag)", "SELECT create_distributed_table('children', 'key')",
 		"CREATE ROLE tenant", "GRANT CREATE ON SCHEMA public TO tenant", "GRANT tenant TO sluice", "ALTER TABLE numbered OWNER TO tenant")
+	s.RunEach("CREATE TABLE loaded (id serial)", "SELECT create_distributed_table('loaded', 'id')", "INSERT INTO loaded SELECT generate_series(1, 100)",
+		"ALTER SEQUENCE loaded_id_seq RESTART 201", "CREATE TABLE plain (id serial)", "INSERT INTO plain VALUES (300)")
 	far := s.Run("SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = 1")
 	loseCommits(t, c, 0, func() {
+		s.Run("SELECT setval('plain_id_seq', 300)")
 		s.RunEach("INSERT INTO numbered SELECT "+far+" FROM generate_series(1, 100)", "INSERT INTO copied SELECT FROM generate_series(1, 50)", "INSERT INTO copied VALUES (2147483647)",
 			"INSERT INTO parents SELECT FROM generate_series(1, 70)", "INSERT INTO children SELECT "+far+", 70 FROM generate_series(1, 40)")
 		testcluster.Check(t, c.Kill("gateway-0"))
@@ -149,6 +152,7 @@ func TestSequencesPassTheStoredValuesAfterAnAcceptedLoss(t *testing.T) {
 	s.Run("SET sluice.retry_timeout = '2min'")
 	s.Want("t|t", "INSERT INTO numbered VALUES (%s) RETURNING up > 100, down < -100", far)
 	s.Want("t|t|t", "SELECT nextval('tags') > 40, nextval('copied_id_seq') BETWEEN 51 AND 1000, nextval('parents_id_seq') > 70")
+	s.Want("t|t", "SELECT nextval('loaded_id_seq') >= 201, nextval('plain_id_seq') > 300")
 }
 
 // The transaction's rows are hidden from a scan. Once it has ended, no value of its own may come again.

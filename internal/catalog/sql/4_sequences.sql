@@ -251,13 +251,14 @@ BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(name, pg_sequence_last_value(name::regclass)), '{}') FROM jsonb_array_elements_text(names) name);
 END $$;
 
--- Moves shard 0's sequences past what last_values gave on another shard.
+-- Moves shard 0's sequences past what last_values gave on another shard. One that has been restarted has no last value, but a next.
 CREATE FUNCTION sluice.pass_values(given jsonb, token bytea) RETURNS void LANGUAGE plpgsql :PRIVILEGED AS $$
 BEGIN
   PERFORM sluice.authorize(token);
   PERFORM setval(seqrelid, value::bigint) FROM jsonb_each_text(given) JOIN pg_sequence ON seqrelid = to_regclass(key)
   WHERE value::bigint BETWEEN seqmin AND seqmax
-    AND (sign(value::numeric - pg_sequence_last_value(seqrelid)) = -sign(seqincrement)) IS NOT TRUE;
+    AND sign(value::numeric - coalesce(pg_sequence_last_value(seqrelid),
+      (sluice.next_values(jsonb_build_array(seqrelid::regclass), token) ->> seqrelid::regclass::text)::numeric)) <> -sign(seqincrement);
 END $$;
 
 -- Gives an object with the value that each of these sequences gives next.

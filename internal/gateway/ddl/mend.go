@@ -152,9 +152,9 @@ func (c *change) relearnTypes() error {
 	return c.learnTypes(types, replies[0])
 }
 
-// passStoredValues moves shard 0's sequences, which have gone back with it, past the values that the others store.
+// passStoredValues moves shard 0's sequences, which have gone back with it, past the stored values. Its own count too, since it may have lost a setval.
 func (c *change) passStoredValues() error {
-	replies, err := c.send(c.others(), privileged("stored_values"))
+	replies, err := c.send(c.all(), privileged("stored_values"))
 	if err != nil {
 		return err
 	}

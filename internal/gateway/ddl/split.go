@@ -123,6 +123,9 @@ func (m *mender) redoSplits() error {
 		return err
 	}
 	starts := slices.MaxFunc(layouts, func(a, b layout) int { return len(a.Starts) - len(b.Starts) }).Starts
+	if len(starts) != len(layouts) { // a shard that missed the new version would never serve again
+		return errors.New("a split has committed, and its new shard has yet to serve")
+	}
 	var sweeping error
 	for shard, own := range layouts {
 		for child := len(own.Starts); child < len(starts); child++ {
