@@ -17,7 +17,7 @@ A sibling came up by reading. The dump's rights come last, so until then a table
 
 That role makes and places everything that precedes the rows, and is dropped before the first comes. What follows the rows is made by its owner if it may run code: a foreign key, a constant with a domain's check, or anything on a partitioned table with a function to fold. Those owners are lent the schemas that their objects use. That also mends a refusal which a testing model found, of a foreign key into a closed schema. Closed `SECURITY DEFINER` functions are closed from the start.
 
-Before the switch all this rests on the gateway's refusal of code that could undo `SET ROLE`, as the writes do.
+Before the switch all this rests on the gateway's refusal of code that could undo `SET ROLE`, as the writes do. A superuser's own table, even a partition of another role's, is still written as `sluice`, whoever owns its functions. So it would be by logical replication.
 
 ## Comparisons after the switch
 

@@ -89,13 +89,16 @@ func TestCodeThatRunsAsATableIsMade(t *testing.T) {
 			RETURN current_user <> 'tenant' OR NOT has_function_privilege('public.closed()', 'EXECUTE'); END$$;
 		CREATE TABLE pries (id int PRIMARY KEY CHECK (pry())); INSERT INTO pries VALUES (1);
 		CREATE OR REPLACE FUNCTION saw(place text, v int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
-			ASSERT current_user <> 'sluice', format('the %s ran as sluice', place); RETURN v; END$$; RESET ROLE`, ":C", constant), "SELECT create_distributed_table('t', 'id'), create_distributed_table('parts', 'id'), create_reference_table('ages')")
+			ASSERT current_user NOT IN ('sluice', 'postgres'), format('the %s ran as %s', place, current_user); RETURN v; END$$; RESET ROLE`, ":C", constant), "SELECT create_distributed_table('t', 'id'), create_distributed_table('parts', 'id'), create_reference_table('ages')")
 	m.must("--check")
 	m.must("--switch")
 	m.must("--compare")
 	const owners = "SELECT string_agg(concat(relname, ' ', relowner::regrole), ',' ORDER BY relname) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p', 'v')"
 	cluster.Want(old.Run(owners), owners)
 	cluster.Want("0", "SELECT count(*) FROM pg_roles WHERE rolname ~ '^sluice_import'")
+	cluster.RunEach("SET ROLE tenant", "UPDATE t SET k = id", "INSERT INTO parts VALUES (2, 2)", "INSERT INTO ages VALUES (1)", "TRUNCATE parts")
+	m.must("--back")
+	m.must("--finish")
 }
 
 // Code that comes after the switch has passed no check.
@@ -169,4 +172,29 @@ func TestOwnersThatMayNotUseASchema(t *testing.T) {
 	m.fails("--check", "app may not use the schema extensions", "--accept 'code'")
 	old.Run("GRANT USAGE ON SCHEMA extensions TO app")
 	m.must("--switch")
+}
+
+func TestAnOrdinarySchemaOfSeveralOwnersMovesIn(t *testing.T) {
+	m, _, cluster := start(t, `CREATE ROLE app; CREATE ROLE "Odd ' one"; DROP SCHEMA public; CREATE SCHEMA public AUTHORIZATION app; COMMENT ON SCHEMA public IS 'ours';
+		CREATE SCHEMA extensions; GRANT USAGE ON SCHEMA extensions TO PUBLIC; CREATE EXTENSION pg_trgm SCHEMA extensions; CREATE EXTENSION hstore SCHEMA extensions;
+		CREATE SCHEMA reports AUTHORIZATION "Odd ' one"; GRANT USAGE ON SCHEMA public TO "Odd ' one"; SET ROLE app;
+		ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, REFERENCES ON TABLES TO "Odd ' one";
+		CREATE TYPE mood AS ENUM ('good'); CREATE DOMAIN mail AS text CHECK (VALUE ~ '@'); CREATE COLLATION plain (locale = 'C');
+		CREATE TEXT SEARCH CONFIGURATION words (COPY = english); CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int);
+		CREATE FUNCTION score(mood) RETURNS int IMMUTABLE RETURN 1; CREATE CAST (mood AS int) WITH FUNCTION score;
+		CREATE TABLE users (id serial PRIMARY KEY, mail mail UNIQUE, tags extensions.hstore, visits int NOT NULL DEFAULT 0); COMMENT ON TABLE users IS 'all';
+		CREATE INDEX ON users USING gin ((mail::text) extensions.gin_trgm_ops); INSERT INTO users (mail) VALUES ('a@b');
+		CREATE FUNCTION visit(who int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'UPDATE public.users SET visits = visits + 1 WHERE id = who';
+		REVOKE ALL ON FUNCTION visit FROM PUBLIC; GRANT EXECUTE ON FUNCTION visit TO "Odd ' one";
+		CREATE FUNCTION grouped() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM (SELECT mail FROM users GROUP BY id) u); REVOKE ALL ON FUNCTION grouped FROM PUBLIC;
+		CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY, who int REFERENCES users, mail mail, PRIMARY KEY (who, id)) PARTITION BY RANGE (id);
+		SET ROLE "Odd ' one"; CREATE TABLE reports.notes (who int PRIMARY KEY REFERENCES public.users, mail public.mail);
+		CREATE MATERIALIZED VIEW reports.sums AS SELECT count(*) FROM public.users; RESET ROLE;
+		CREATE TABLE all_events PARTITION OF events DEFAULT; INSERT INTO events (who) VALUES (1)`,
+		`SELECT create_distributed_table('users', 'id'); SELECT create_distributed_table('events', 'who');
+		SELECT sluice.set_additive('users', 'visits', true); SELECT create_distributed_function('visit(int)', 'who');`)
+	m.must("--switch")
+	m.must("--compare")
+	cluster.RunEach(`SET ROLE "Odd ' one"`, "SELECT visit(1)", "INSERT INTO reports.notes VALUES (1, 'a@b')")
+	m.must("--back")
 }
