@@ -152,21 +152,28 @@ func TestWaitersWithinAQueryAfterAResult(t *testing.T) {
 }
 
 func TestWaitersOfManyGatewaysLeaveBackendsToWriters(t *testing.T) {
-	const backends, gateways, wait = 16, 2, "select pg_advisory_lock(7), pg_advisory_unlock(7)"
+	const backends, gateways, wait = 32, 2, "select pg_advisory_lock(7), pg_advisory_unlock(7)"
 	c := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: gateways, ShardFlags: []string{fmt.Sprint("--max-backends=", backends)}})
 	holder := c.Session(t, 0)
 	holder.RunEach("create table log (n int)", "select pg_advisory_lock(7)")
 	var waiters []func() (string, error)
-	for i := range backends {
+	begin := func(i int) testcluster.Session {
 		s := c.Session(t, i%gateways)
-		if s.Run("begin isolation level read committed; select 1"); i < backends/2 {
-			waiters = append(waiters, s.Start(wait))
-			holder.Await(fmt.Sprint(i+1), "select count(*) from pg_locks where objid = 7 and not granted")
-		} else {
-			s.Run("set lock_timeout = '10s'")
-			s.Fails("40001", wait)
-			s.Run("rollback")
-		}
+		s.Run("begin isolation level read committed; select 1")
+		return s
+	}
+	for i := range backends / 4 { // far from half, since the holder's looks take backends too
+		waiters = append(waiters, begin(i).Start(wait))
+		holder.Await(fmt.Sprint(i+1), "select count(*) from pg_locks where objid = 7 and not granted")
+	}
+	for i := range backends/4 + 1 {
+		begin(i).Run("insert into log values (0)")
+	}
+	for i := range backends / 4 {
+		s := begin(i)
+		s.Run("set lock_timeout = '10s'")
+		s.Fails("40001", wait)
+		s.Run("rollback")
 	}
 	holder.RunEach("begin", "insert into log values (1)", "commit", "select pg_advisory_unlock(7)")
 	for _, waiter := range waiters {
