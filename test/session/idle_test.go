@@ -92,7 +92,7 @@ func TestIdleSessionsAreSmall(t *testing.T) {
 }
 
 func TestOpenTransactionsKeepNoParameters(t *testing.T) {
-	const sessions, size = 10, 4 << 20
+	const sessions, size = 10, 8 << 20
 	setup := connect(t, 0)
 	setup.Run("create table uploads (id int primary key, sum text); select create_distributed_table('uploads', 'id')")
 	defer setup.Run("drop table uploads")
