@@ -15,6 +15,8 @@
 
 **Fix.** A session may always have 32 locks. Before each further 32 its gateway asks whether advisory locks take under half of the table, and otherwise gives 53200 and keeps the rest. The allowance shrinks again as locks are released, so none can be hoarded. The node now follows a session's locks by the notices of their grants and releases.
 
+The first version took a release for the end of a lock. A testing model showed that a transaction-level lock on the session's own key is a second grant on that backend, so its release hid the session's commits from the next holder. Grants are now counted, as PostgreSQL counts them.
+
 **Cost.** One list of all locks for every 32 past the first 32, in place of one for each call. Beside 20,000 other locks, 200 calls took 1.7 s where 0.6.0 took 4.9 s, and with none 300 locks and releases took 2.1 s against 1.7 s. Those are single runs on an overloaded machine.
 
-**Test.** `TestSessionsLocksLeaveTheLockTableToOthers` in `test/session`.
+**Tests.** `TestSessionsLocksLeaveTheLockTableToOthers` and `TestALockThatWasAlsoTakenAtTheOtherLevelKeepsItsRule` in `test/session`.

@@ -268,3 +268,15 @@ func TestLongRowsOfCopyCountAmongLongMessages(t *testing.T) {
 	}
 	s.Want("6", "select count(*) from notes")
 }
+
+// The lock's backend gets it twice, and gives it up once.
+func TestALockThatWasAlsoTakenAtTheOtherLevelKeepsItsRule(t *testing.T) {
+	holder, next := connect(t, 0), connect(t, 1)
+	holder.Run("create table sold (seat int)")
+	defer holder.Run("drop table sold")
+	holder.RunEach("select pg_advisory_lock(7961)", "begin", "select pg_advisory_xact_lock(7961)", "commit")
+	next.Want("0", "begin; select count(*) from sold")
+	defer next.Run("rollback")
+	holder.RunEach("insert into sold values (1)", "select pg_advisory_unlock(7961)")
+	next.Fails("40001", "select pg_advisory_xact_lock(7961); select count(*) from sold")
+}

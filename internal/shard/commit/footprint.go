@@ -64,7 +64,13 @@ func (f *Footprint) AddLocks(l *Locks) {
 
 // Kept returns the locks of a branch that only keeps a session's, after it has got and given up some. A list of PostgreSQL's would take as long as the shard has locks.
 func (f *Footprint) Kept(granted, released Grants) *Locks {
-	return &Locks{Advisory: slices.DeleteFunc(slices.Concat(f.advisory, granted), func(lock Advisory) bool { return slices.Contains(released, lock) })}
+	kept := slices.Concat(f.advisory, granted)
+	for _, lock := range released { // it has one twice if the session's transaction has asked for it too
+		if i := slices.Index(kept, lock); i >= 0 {
+			kept = slices.Delete(kept, i, i+1)
+		}
+	}
+	return &Locks{Advisory: kept}
 }
 
 // AddUnlocked widens f by session-level locks of its code.
