@@ -22,3 +22,7 @@ The tests that changed with the fixes since 0.6.0 were read by a model that had 
 Most of the dropped sentences still had their tests, and are back on their pages. `test/audit/manual_test.go` has tests for six that had none. One was false: a session that loses its membership in the role of `SET ROLE` does not always get 42501. It keeps the role for as long as it keeps its backend, and on PostgreSQL it always does. The manual now says so.
 
 These stay out, since no test here shows them or they were never exact: the guard's bound of 20 s, five minutes for an absent old server, a whole shard's crash in 2 s, the old bounds of admission, and rolling upgrades.
+
+## Earlier testers' scripts
+
+Three scripts of earlier bugs could no longer run, since they paused the import when a query's text named a table, and it now reads through a function. Copies that go by the table's lock instead all hold: a `TRUNCATE` and a `VACUUM FULL` during the copy, and a migration during the way back.
