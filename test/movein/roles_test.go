@@ -99,3 +99,11 @@ func TestMovingInKeepsRolesAndSettingsOrSaysThatItDoesNot(t *testing.T) {
 		}
 	}
 }
+
+func TestRightsThatPublicHasLostAreAnObstacle(t *testing.T) {
+	m, old, _ := start(t, "CREATE EXTENSION pgcrypto; CREATE ROLE guest; CREATE TABLE t (id int PRIMARY KEY); GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO guest", "")
+	m.must("--check")
+	old.Run("REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC; REVOKE SELECT ON pg_proc FROM PUBLIC; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC")
+	m.fails("--check", "--accept 'rights in pgcrypto'", "--accept 'rights in pg_catalog'", "--accept 'rights in plpgsql'")
+	m.must("--switch", "--accept=rights in pgcrypto", "--accept=rights in pg_catalog", "--accept=rights in plpgsql")
+}

@@ -46,6 +46,16 @@ UNION ALL SELECT concat_ws(' ', type, identity), format('the %s %s passes forced
       WHERE relkind = 'm' OR refclassid = c.tableoid AND refobjid IN (TABLE forced) AND (reloptions::text ~* 'security_invoker=(t|y|on|1)') IS NOT TRUE
   ) AS o (class, object, owner) JOIN pg_roles r ON r.oid = owner, pg_identify_object(class, object, 0)
   WHERE rolsuper AND EXISTS (TABLE forced) AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, object, 'e'))
+-- The objects of PostgreSQL and its extensions are a superuser's, so the cluster has them with their first rights.
+UNION ALL SELECT 'rights in ' || part, format('PUBLIC has lost rights in %s, as on the %s, and would have them on the cluster', part, min(type || ' ' || identity))
+  FROM (SELECT tableoid, oid, proacl, acldefault('f', proowner) FROM pg_proc UNION ALL SELECT tableoid, oid, relacl, NULL FROM pg_class
+    UNION ALL SELECT tableoid, oid, typacl, acldefault('T', typowner) FROM pg_type UNION ALL SELECT tableoid, oid, lanacl, acldefault('l', lanowner) FROM pg_language
+  ) AS o (class, object, acl, usual) LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (class, object, 0), pg_identify_object(class, object, 0),
+    coalesce((SELECT quote_ident(extname) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid WHERE (classid, objid, deptype) = (class, object, 'e')),
+      CASE WHEN object < 16384 THEN 'pg_catalog' END) part
+  WHERE acl IS NOT NULL AND part IS NOT NULL AND EXISTS (SELECT privilege_type FROM aclexplode(nullif(coalesce(initprivs, usual), '{}')) WHERE grantee = 0
+    EXCEPT SELECT privilege_type FROM aclexplode(nullif(acl, '{}')) WHERE grantee = 0)
+  GROUP BY part
 UNION ALL SELECT format('login %I', rolname), format('pg_hba.conf holds %I back, and the cluster would let it in by its password, from anywhere: take its password or its LOGIN', rolname)
   FROM logins l WHERE NOT EXISTS (SELECT FROM rules WHERE role = l.oid AND admits)
     -- A line that comes before one which admits it rejects it, or asks for more than a password.
