@@ -17,7 +17,7 @@ A sibling came up by reading. The dump's rights come last, so until then a table
 
 That role makes and places everything that precedes the rows, and is dropped before the first comes. What follows the rows is made by its owner if it may run code: a foreign key, a constant with a domain's check, or anything on a partitioned table with a function to fold. Those owners are lent the schemas that their objects use. That also mends a refusal which a testing model found, of a foreign key into a closed schema. Closed `SECURITY DEFINER` functions are closed from the start.
 
-Before the switch all this rests on the gateway's refusal of code that could undo `SET ROLE`, as the writes do. A superuser's own table, even a partition of another role's, is still written as `sluice`, whoever owns its functions. So it would be by logical replication.
+Before the switch all this rests on the gateway's refusal of code that could undo `SET ROLE`, as the writes do. A superuser's own table, even a partition of another role's, is still written as `sluice`, whoever owns its functions. So it would be by logical replication. Nothing is then gained by defining the rest of that table's family as its owner, and a testing model showed that this fails, so `sluice` does it.
 
 ## Comparisons after the switch
 
@@ -29,4 +29,4 @@ Then nothing can be refused, so each role's table is read on a connection whose 
 
 **Cost.** Seven more statements for a database with objects of other roles, and one connection for each of their tables in a comparison after the switch.
 
-**Tests.** `TestCodeThatRunsAsATableIsMade`, `TestAComparisonLendsNoRights` and `TestOwnersThatMayNotUseASchema` in `test/movein`.
+**Tests.** `TestCodeThatRunsAsATableIsMade`, `TestAComparisonLendsNoRights`, `TestPartitionsOfOtherOwnersMoveIn` and `TestOwnersThatMayNotUseASchema` in `test/movein`.

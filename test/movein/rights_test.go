@@ -198,3 +198,15 @@ func TestAnOrdinarySchemaOfSeveralOwnersMovesIn(t *testing.T) {
 	cluster.RunEach(`SET ROLE "Odd ' one"`, "SELECT visit(1)", "INSERT INTO reports.notes VALUES (1, 'a@b')")
 	m.must("--back")
 }
+
+func TestPartitionsOfOtherOwnersMoveIn(t *testing.T) {
+	const family = `CREATE TABLE %[1]s (id int PRIMARY KEY, v text) PARTITION BY RANGE (id); CREATE INDEX ON %[1]s (tidy(v));
+		CREATE TRIGGER f BEFORE INSERT ON %[1]s FOR EACH ROW WHEN (cardinality(%[4]s) > 0) EXECUTE FUNCTION pass();
+		CREATE TABLE %[1]s1 PARTITION OF %[1]s DEFAULT; INSERT INTO %[1]s VALUES (1, 'a'); ALTER TABLE %[1]s OWNER TO %[2]s; ALTER TABLE %[1]s1 OWNER TO %[3]s;`
+	m, _, cluster := start(t, tenant+`CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE DOMAIN age AS int CHECK (VALUE > 0);
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; RESET ROLE;`+
+		fmt.Sprintf(family, "p", "tenant", "tenant", "'{1}'::int[]")+fmt.Sprintf(family, "pa", "tenant", "postgres", "'{1}'::age[]")+
+		fmt.Sprintf(family, "pb", "postgres", "tenant", "'{1}'::int[]"), "SELECT create_distributed_table('pa', 'id')")
+	m.must("--switch")
+	cluster.Want("3", "SELECT count(*) FROM (TABLE p UNION ALL TABLE pa UNION ALL TABLE pb) rows")
+}

@@ -62,7 +62,7 @@ var foreignKey = regexp.MustCompile(`^ALTER TABLE (?:ONLY )?((?:"[^"]*"|[^\s"])+
 func (a acting) asOwners(statements []owned) (all, roles []string) {
 	for _, s := range statements {
 		key, bare := foreignKey.FindStringSubmatch(s.text), strings.ReplaceAll(s.text, `"`, "") // pg_dump may quote other words than the server
-		coded := key != nil && a.owners[key[1]] != "" || slices.ContainsFunc(a.signs, func(sign string) bool { return strings.Contains(bare, sign) })
+		coded := key != nil && a.owners[key[1]] != "" || slices.ContainsFunc(a.signs, func(sign string) bool { return hasName(bare, sign) })
 		if s.owner == "" || !coded || strings.HasPrefix(s.text, "COMMENT ") {
 			all = append(all, s.text)
 			continue
@@ -71,6 +71,13 @@ func (a acting) asOwners(statements []owned) (all, roles []string) {
 	}
 	return all, roles
 }
+
+// hasName reports whether a text has a name, other than as the start of a longer one.
+func hasName(text, name string) bool {
+	return slices.ContainsFunc(strings.Split(text, name)[1:], func(rest string) bool { return !longerName.MatchString(rest) })
+}
+
+var longerName = regexp.MustCompile(`^\w`)
 
 //go:embed loans.sql
 var loansSQL string

@@ -20,6 +20,8 @@ rights (role, what, make) AS (
     WHERE (is_home IS NOT NULL OR has_schema_privilege(role, n.oid, 'USAGE')) AND NOT pg_has_role(role, nspowner, 'USAGE')
   UNION SELECT role, 'REFERENCES ON ' || p.oid::regclass, '' FROM roles JOIN pg_class c ON c.relowner = role JOIN pg_constraint ON conrelid = c.oid JOIN pg_class p ON p.oid = confrelid
     WHERE NOT pg_has_role(role, p.relowner, 'USAGE')
+  UNION SELECT role, 'TRIGGER ON ' || p.oid::regclass, '' FROM roles JOIN pg_class c ON c.relowner = role AND c.relkind = 'p' AND c.relhastriggers,
+    pg_partition_tree(c.oid) JOIN pg_class p ON p.oid = relid WHERE NOT pg_has_role(role, p.relowner, 'USAGE')
   UNION SELECT role, 'EXECUTE ON ROUTINE ' || f.oid::regprocedure, make FROM roles, closed f WHERE has_function_privilege(role, f.oid, 'EXECUTE') AND role <> proowner
     AND (has_schema_privilege(role, pronamespace, 'USAGE')
       OR EXISTS (SELECT FROM parts p JOIN pg_depend USING (classid, objid) WHERE p.role = roles.role AND (refclassid, refobjid) = ('pg_proc'::regclass, f.oid))))
