@@ -204,8 +204,8 @@ func TestPartitionsOfOtherOwnersMoveIn(t *testing.T) {
 		CREATE TRIGGER f BEFORE INSERT ON %[1]s FOR EACH ROW WHEN (cardinality(%[4]s) > 0) EXECUTE FUNCTION pass();
 		CREATE TABLE %[1]s1 PARTITION OF %[1]s DEFAULT; INSERT INTO %[1]s VALUES (1, 'a'); ALTER TABLE %[1]s OWNER TO %[2]s; ALTER TABLE %[1]s1 OWNER TO %[3]s;`
 	m, _, cluster := start(t, tenant+`CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE RETURN lower($1); CREATE DOMAIN age AS int CHECK (VALUE > 0);
-		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; RESET ROLE;`+
-		fmt.Sprintf(family, "p", "tenant", "tenant", "'{1}'::int[]")+fmt.Sprintf(family, "pa", "tenant", "postgres", "'{1}'::age[]")+
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; RESET ROLE; CREATE ROLE other;`+
+		fmt.Sprintf(family, "p", "tenant", "other", "'{1}'::int[]")+fmt.Sprintf(family, "pa", "tenant", "postgres", "'{1}'::age[]")+
 		fmt.Sprintf(family, "pb", "postgres", "tenant", "'{1}'::int[]"), "SELECT create_distributed_table('pa', 'id')")
 	m.must("--switch")
 	cluster.Want("3", "SELECT count(*) FROM (TABLE p UNION ALL TABLE pa UNION ALL TABLE pb) rows")
