@@ -26,3 +26,5 @@ These stay out, since no test here shows them or they were never exact: the guar
 ## Earlier testers' scripts
 
 Three scripts of earlier bugs could no longer run, since they paused the import when a query's text named a table, and it now reads through a function. Copies that go by the table's lock instead all hold: a `TRUNCATE` and a `VACUUM FULL` during the copy, and a migration during the way back.
+
+A fourth read a sequence's file while its damaged member was taking a new copy, and holds without that read. Two on materialized views rely on a search path that PostgreSQL 17 took away, and hold on 18 once their functions have their own.

@@ -35,3 +35,17 @@ func TestAScanAfterAnAdvisoryLockInASavepoint(t *testing.T) {
 func TestAScanAfterAnAddition(t *testing.T) {
 	testcluster.KnownBug(t, "addition-restarts-scan", restartsBesideAStranger(t, "UPDATE accounts SET balance = balance + 5 WHERE k = %d"))
 }
+
+func TestADeadlockOfASessionLockAndANewStatement(t *testing.T) {
+	reader, locker := begin(t, "CREATE TABLE rarely_read (k int)"), cluster.Session(t, 1)
+	reader.RunEach("SELECT pg_advisory_lock(31)", "BEGIN", "SET LOCAL statement_timeout = '4s'")
+	locker.RunEach("BEGIN", "LOCK rarely_read")
+	id := locker.ID()
+	locked := locker.Start("SELECT pg_advisory_xact_lock(31)")
+	cluster.Session(t, 1).AwaitBlocked(id)
+	_, err := reader.PgConn().Prepare(t.Context(), "", "TABLE rarely_read", nil)
+	reader.RunEach("ROLLBACK", "SELECT pg_advisory_unlock(31)")
+	_, lockErr := locked()
+	locker.Run("ROLLBACK")
+	testcluster.KnownBug(t, "description-hides-deadlock", testcluster.SQLState(err) == "57014" && lockErr == nil)
+}
