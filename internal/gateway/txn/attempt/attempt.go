@@ -171,6 +171,8 @@ type try struct {
 	writing bool
 	// flags has those that hold for all later Requests, once a batch had them.
 	flags shardwire.Flags
+	// replanned says that statements have been taken back.
+	replanned bool
 	// trips counts the Runs.
 	trips int
 	// hot says that it holds a row for which others are likely to wait.

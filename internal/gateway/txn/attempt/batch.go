@@ -364,6 +364,7 @@ func (a *Attempt) TakeBack(r *Run, step int) bool {
 	}
 	a.Drop(r)
 	a.commit.reset()
+	a.replanned = true
 	if startsOver {
 		// The snapshot must follow the next catalog.
 		a.started, a.single = false, false

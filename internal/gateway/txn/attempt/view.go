@@ -160,8 +160,9 @@ func (a *Attempt) EndStatements() { a.view.retired = a.view.retired || a.level =
 // Needed reports what would make Run.Late a mistake: a read on a branch that began with exempt statements, or a row not found.
 func (a *Attempt) Needed() (read, missed bool) { return a.view.read, a.view.missed }
 
-// SawAfterWriting reports what would make Run.Unseeing a mistake.
-func (a *Attempt) SawAfterWriting() bool { return a.view.sawLater || a.view.missed }
+// SawAfterWriting reports what would make Run.Unseeing a mistake. A statement that is sent anew seems to follow
+// its own write, which says nothing of others like it. See journal/bugs/migration-spoils-a-habit.md.
+func (a *Attempt) SawAfterWriting() bool { return a.view.sawLater && !a.replanned || a.view.missed }
 
 // SeeCommitted applies the lock rule to a lock that was taken elsewhere: later statements
 // see the commits up to that of its last holder, or the transaction restarts.

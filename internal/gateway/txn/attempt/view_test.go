@@ -268,3 +268,21 @@ func TestALaterStepThatScansCountsAsReadingAfterAWrite(t *testing.T) {
 		t.Error("the scan does not count")
 	}
 }
+
+func TestAStatementThatIsPlannedAnewDoesNotFollowItsOwnWrite(t *testing.T) {
+	s := newScript(t, RepeatableRead)
+	r := s.batch(sweep(0))
+	s.ticked(10)
+	s.answer(0, shardwire.Done{Failure: shardwire.StaleSchema})
+	if !s.TakeBack(r, 0) {
+		t.Fatal("it cannot be sent again")
+	}
+	if s.ran(sweep(0)); s.SawAfterWriting() {
+		t.Error("its like would wait for all commits, thousands of times")
+	}
+	s = newScript(t, RepeatableRead)
+	s.ran(sweep(0))
+	if s.ran(sweep(0)); !s.SawAfterWriting() {
+		t.Error("a second statement does not count")
+	}
+}
