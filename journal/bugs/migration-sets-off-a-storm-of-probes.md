@@ -8,7 +8,7 @@
 
 Once that was mended, a migration still took 16 to 26 s. Its holders stood in the queues of the hottest sellers, which move five places a second.
 
-**Fix.** A transaction with precedence answers all probes with a few searches of its own, at most 20 a second. Those find any cycle through it. The first ordinary waiter that such a search meets stays its origin, and the probe returns to it by the one shard where it is in the way. So a search costs a few messages for each holder. A holder that has stood for 0.2 s in a row's queue that moves, and is still fifth or later, restarts. Behind an idle transaction it stays, as in PostgreSQL.
+**Fix.** A transaction with precedence answers all probes with a few searches of its own, at most 20 a second. Those find any cycle through it. The first ordinary waiter that such a search meets stays its origin, and the probe returns to it by the one shard where it is in the way. So a search costs a few messages for each holder. A holder that has stood for 0.2 s in a row's queue that moves, and is still third or later, restarts. So does one that a holder waits for: with holders alone, one of them stood for 4 s in a short queue whose head stood in a long one. Behind an idle transaction it stays, as in PostgreSQL. One that waits for a backend gives up after the same time. And once DDL has its locks, it asks the homes of all the commits that it has stranded at once, where it asked one after another.
 
 | Weighed | Against |
 | --- | --- |
@@ -18,4 +18,4 @@ Once that was mended, a migration still took 16 to 26 s. Its holders stood in th
 
 **Cost.** Two fields in a probe. A deadlock through DDL takes one more round of messages to find. Holders in long queues get a restart, which is silent unless they have had results.
 
-**Tests.** `TestACrowdBehindDDLSetsOffFewSearches`, `TestAHolderInDDLsWayGetsItsOwnProbeBack` and `TestAWaiterThatKeepsDDLWaitingLeavesALongQueueThatMoves`. The simulation's `LOCK` and `ALTER` now have precedence, as the real ones do.
+**Tests.** `attempt/probe_test.go` and `core/obstruction_test.go`. The simulation's `LOCK` and `ALTER` now have precedence, as the real ones do.

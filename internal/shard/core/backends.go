@@ -174,7 +174,7 @@ func (c *Core) takeShare(b *Branch) (bool, *Failure) {
 	switch waited := c.now - b.wait.Since; {
 	case waited >= patience && r.Flags.Has(shardwire.Starting):
 		return false, overloaded("no backend came free on a shard")
-	case waited >= patience, waited >= gridlock && (holdsElsewhere || c.isAwaited(b)):
+	case waited >= patience, b.obstructs(), waited >= gridlock && (holdsElsewhere || c.isAwaited(b)):
 		return false, Restart(shardwire.Unavailable, "no backend came free on a shard")
 	}
 	c.waits.SetAlarm(&b.wait, min(c.now+gridlock, b.wait.Since+patience))

@@ -156,7 +156,7 @@ func (c *Core) probed(b *Branch, p shardwire.Probe, via *Branch) {
 	} else if p.Via == 0 {
 		c.urge(b)
 		c.forward(b, p)
-		if p.Age == shardwire.Youngest && p.Origin == b.txn.work.Attempt {
+		if p.Age == shardwire.Youngest {
 			c.clearWay(b)
 		}
 	} else if p.Via = 0; via != nil {

@@ -21,9 +21,6 @@ const (
 	// passes is how many of those sent back from a row's full queue may be on their way to it again. With
 	// one, the row would stand idle while that transaction repeats its earlier statements.
 	passes = 8
-	// A waiter that keeps DDL from a table leaves a queue that moves, if it has stood there for
-	// obstructTime and obstructPlace are still ahead of it. All the table's users wait for it meanwhile.
-	obstructTime, obstructPlace = 200 * time.Millisecond, 4
 )
 
 // passFor names a turn that stands for a place in a row's queue. Its number is low, so that it is taken before any row.
@@ -55,8 +52,6 @@ type turns struct {
 	brief []shardwire.Row
 	// laden and urgent are as for a turn, and waited says that it has had to wait for one.
 	laden, urgent, waited bool
-	// obstructs says that it must leave its queue, for DDL's sake.
-	obstructs bool
 	// contested is the one with the longest queue of those that it waited for.
 	contested shardwire.Row
 	// hottest is the one with the most heat of those that it has had.
@@ -186,7 +181,7 @@ func (c *Core) queue(b *Branch, row shardwire.Row, holder *Branch) bool {
 		return c.fail(b, lockTimeout())
 	case c.outOfPatience(b):
 		return c.fail(b, stillLocked())
-	case b.turns.obstructs:
+	case b.obstructs():
 		return c.fail(b, conflict("it stood in a long queue for a row, and kept a change of schema or a LOCK waiting", row))
 	case r.Flags.Has(shardwire.NoWait) && c.now-b.since >= briefWait:
 		return c.fail(b, conflict("a row is being changed by a concurrent transaction", row))
@@ -246,18 +241,6 @@ func (c *Core) urge(b *Branch) {
 	b.turns.urgent = true
 }
 
-// clearWay takes b, for which a transaction with precedence waits, out of a row's backlog.
-func (c *Core) clearWay(b *Branch) {
-	if b.wait.On.Kind != waits.Row || c.now-b.wait.Since < obstructTime {
-		return
-	}
-	row := shardwire.Row(b.wait.On.ID)
-	if c.turns[row].since > b.wait.Since && slices.Index(c.waiting(row), &b.wait) >= obstructPlace {
-		b.turns.obstructs = true
-		c.wake(b)
-	}
-}
-
 // leaveQueue is for leaveWait.
 func (c *Core) leaveQueue(b *Branch) {
 	row := shardwire.Row(b.wait.On.ID)
@@ -269,7 +252,7 @@ func (c *Core) leaveQueue(b *Branch) {
 		t.urgent = slices.DeleteFunc(t.urgent, func(other *Branch) bool { return other == b })
 	}
 	c.turns[row] = t
-	b.turns.laden, b.turns.urgent, b.turns.obstructs = false, false, false
+	b.turns.laden, b.turns.urgent = false, false
 }
 
 // pass gives a turn to the oldest that waits for it or, every other time, to an urgent one.

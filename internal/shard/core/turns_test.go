@@ -85,24 +85,3 @@ func TestThoseBehindTheFirstInAQueueProbeSeldom(t *testing.T) {
 		t.Errorf("the first sent %d probes, and ten more %d", first, all-first)
 	}
 }
-
-func TestAWaiterThatKeepsDDLWaitingLeavesALongQueueThatMoves(t *testing.T) {
-	r := newRig(t, 64)
-	holder := r.client().send(shardwire.Request{}, update(1)).run()
-	var waiters [obstructPlace + 3]*client
-	for i := range waiters {
-		waiters[i] = r.client().send(shardwire.Request{}, update(1))
-	}
-	probe := func(c *client, age uint64) *client {
-		r.step(Event{Kind: Probed, Branch: &c.Branch, Probe: shardwire.Probe{Origin: c.attempt, Age: age, Round: uint64(r.probes)}})
-		return c
-	}
-	last := waiters[len(waiters)-1]
-	r.pass(obstructTime)
-	probe(waiters[obstructPlace+1], shardwire.Youngest).expectWaiting() // as in PostgreSQL, behind one that is idle
-	holder.event(HungUp)
-	holder.run()
-	probe(waiters[obstructPlace-1], shardwire.Youngest).expectWaiting()
-	probe(last, 1).expectWaiting()
-	probe(last, shardwire.Youngest).run().expect(shardwire.Conflict)
-}
