@@ -186,6 +186,7 @@ func run(ctx context.Context, cfg Config, stop context.CancelCauseFunc) error {
 	if err != nil {
 		return unlessStopped(ctx, err)
 	}
+	admission.CountSessions(server.Sessions)
 	slog.Info("serving clients", "addr", listener.Addr())
 	open()
 	check.Store(new(func() error { return checkReady(clock, cluster) }))

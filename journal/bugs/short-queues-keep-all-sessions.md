@@ -8,6 +8,8 @@
 
 **Fix.** Such a queue holds what its line serves in 25 ms, and at least two. Switched on in the middle of a run, that took the waiters from 3,000 or 4,000 to 600, goodput stayed the same, and the backlog shrank from then on.
 
-**Cost.** None measured.
+That left a fault's backlog 25 s to drain. So the higher floors for far shards now hold only while at most seven tenths of a refusing gateway's sessions have places. With the lower floors throughout, the median was back within 10 s of a loss of power, and goodput before it was about 8% lower, in one run each.
 
-**Test.** `TestRefusalsKeepFewWaitingBeforeManyShards`.
+**Cost.** None measured for the queues. While its sessions are nearly all busy, a refusing gateway may lose the 6% that the higher floors gain.
+
+**Tests.** `TestRefusalsKeepFewWaitingBeforeManyShards` and `TestFewerAreAdmittedWhileClientsHaveNoSessionLeftToBeRefused`.

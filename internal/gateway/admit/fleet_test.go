@@ -114,3 +114,22 @@ func TestRefusalsKeepFewWaitingBeforeManyShards(t *testing.T) {
 		}
 	})
 }
+
+func TestFewerAreAdmittedWhileClientsHaveNoSessionLeftToBeRefused(t *testing.T) {
+	simulate(t, 64, func(t *testing.T, w *world) {
+		g := w.gate
+		g.SetDistance(func() bool { return true })
+		g.CountSessions(func() int { return 1000 })
+		floor := func(p phase, held int) int {
+			g.shedding.phase, g.tally.held = p, held
+			g.fitBounds()
+			g.shedding.phase, g.tally.held = orderly, 0
+			return g.machineOf(0).floor
+		}
+		floor(orderly, 0) // which makes the machines' lines
+		far := floor(orderly, 0)
+		if floor(orderly, 900) != far || floor(refusing, 500) != far || floor(refusing, 900) >= far {
+			t.Errorf("a floor of %d became %d, %d and %d", far, floor(orderly, 900), floor(refusing, 500), floor(refusing, 900))
+		}
+	})
+}

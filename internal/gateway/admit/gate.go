@@ -34,6 +34,8 @@ const (
 	bulkPatience = 600
 	// burst is how many attempts a gateway at rest lets in at once, over all shards.
 	burst = 64
+	// busyShare of the sessions may have places. Of the others, many are on the way from or to their clients.
+	busyShare = 0.7
 )
 
 // The refusals.
@@ -64,6 +66,8 @@ type Gate struct {
 	bounds   bounds
 	gateways func() int
 	far      func() bool
+	// sessions is nil until CountSessions.
+	sessions func() int
 	machine  func(shard int) int
 	// after is time.AfterFunc, tell a send and strain the process's own, but for tests.
 	after  func(time.Duration, func())
@@ -96,6 +100,13 @@ func (g *Gate) ShareWith(gateways func() int) { g.gateways = gateways }
 
 // SetDistance takes a function that tells whether the shards are far away. It must come before any other call.
 func (g *Gate) SetDistance(far func() bool) { g.far = far }
+
+// CountSessions takes a function that counts the gateway's sessions, and takes no lock.
+func (g *Gate) CountSessions(sessions func() int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.sessions = sessions
+}
 
 // Locate takes a function that numbers the shards' machines, from zero. It must come before any other call.
 // Without it, each shard has a machine to itself.
@@ -131,7 +142,7 @@ func (g *Gate) machineOf(shard int) *line { return g.machines.at(g.machine(shard
 // fitBounds follows the number of gateways, and of each machine's shards.
 func (g *Gate) fitBounds() {
 	each := g.bounds.sharedBy(g.gateways())
-	if g.far() {
+	if g.far() && !g.shortOfSessions() {
 		each = each.fromAfar()
 	}
 	for _, m := range g.machines.all() {
@@ -144,6 +155,12 @@ func (g *Gate) fitBounds() {
 	for _, m := range g.machines.all() {
 		m.bounds = each.forMachine(m.shards)
 	}
+}
+
+// shortOfSessions reports whether the clients of a refusing gateway have hardly a session left for what is to be refused.
+// Their backlog then stays, unless fewer are admitted at once. See journal/bugs/short-queues-keep-all-sessions.md.
+func (g *Gate) shortOfSessions() bool {
+	return g.shedding.phase == refusing && g.sessions != nil && float64(g.tally.held) > busyShare*float64(g.sessions())
 }
 
 // Sample is what one answer says of its shard.

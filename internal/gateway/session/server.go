@@ -108,6 +108,8 @@ type Config struct {
 
 // Server runs all of a gateway's sessions.
 type Server struct {
+	loggedIn atomic.Int64
+
 	config   Config
 	executor *execute.Executor
 	ddl      *ddl.Runner
@@ -275,6 +277,7 @@ func (srv *Server) register(s *session) bool {
 	s.born = s.id.Issued
 	srv.sessions[s.key.PID] = s
 	sessionsGauge.Inc()
+	srv.loggedIn.Add(1)
 	return true
 }
 
@@ -284,8 +287,12 @@ func (srv *Server) unregister(s *session) {
 	if srv.sessions[s.key.PID] == s {
 		delete(srv.sessions, s.key.PID)
 		sessionsGauge.Dec()
+		srv.loggedIn.Add(-1)
 	}
 }
+
+// Sessions returns how many are logged in. It takes no lock.
+func (srv *Server) Sessions() int { return int(srv.loggedIn.Load()) }
 
 func (srv *Server) session(pid uint32) *session {
 	srv.mu.Lock()
