@@ -12,7 +12,6 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/room"
 	"github.com/sluicedb/sluice/internal/shard/sequence"
 	"github.com/sluicedb/sluice/internal/shard/warmup"
-	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/split"
 )
 
@@ -44,7 +43,7 @@ func newPrimary(n *node) service {
 	spares := primary.NewSpares(func(ctx context.Context) (net.Conn, error) { return n.postgres.Dial(ctx) })
 	return primaryService{oracle: ticks, sequences: sequences, spares: spares, keepsFiles: func() bool { return n.postgres.KeepsFiles() }, Service: primary.New(primary.Config{
 		Shard: n.Shard, Topology: n.topology, Oracle: ticks, Secret: n.Secret,
-		Retention: n.Retention, MaxBackends: n.MaxBackends, Networked: !socket.IsLoopback(n.Addr), Spares: spares,
+		Retention: n.Retention, MaxBackends: n.MaxBackends, Spares: spares,
 		Stops: func(pid int) guard.Stops { return n.postgres.Stops(pid) },
 	})}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sluicedb/sluice/internal/alarm"
+	"github.com/sluicedb/sluice/internal/cores"
 	"github.com/sluicedb/sluice/internal/crashpoint"
 	"github.com/sluicedb/sluice/internal/meta/topology"
 	"github.com/sluicedb/sluice/internal/placement"
@@ -20,11 +21,15 @@ import (
 	"github.com/sluicedb/sluice/internal/shard/postgres"
 	"github.com/sluicedb/sluice/internal/shard/primary"
 	"github.com/sluicedb/sluice/internal/shard/room"
+	"github.com/sluicedb/sluice/internal/socket"
 	"github.com/sluicedb/sluice/internal/wal"
 )
 
 // handoverTime is how long a primary that resigns waits for a clean shutdown, and for its standbys to take the end of its log.
 const handoverTime = 200 * time.Millisecond
+
+// attachTime covers the first commit of a new term, on a busy machine.
+const attachTime = 2 * time.Second
 
 var errHandover = errors.New("handing over")
 
@@ -143,6 +148,7 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 		}
 		upstream.Addr = shard.Members[task.Leader.Index].Named(n.Shard).PostgresAddr
 	}
+	defer n.outweighFor(task.Kind)()
 	switch task.Kind {
 	case election.Fence:
 		at, err = n.postgres.Fence(ctx)
@@ -163,6 +169,19 @@ func (n *node) perform(ctx context.Context, task election.Task) (at wal.Position
 		err = n.fetch(ctx, task)
 	}
 	return at, err
+}
+
+// outweighFor gives the node more of its machine's processors while a shard's clients wait for it: from its
+// promotion on, or while it attaches to a new primary. Neither task starts PostgreSQL, which would inherit that.
+func (n *node) outweighFor(kind election.TaskKind) (done func()) {
+	if socket.IsLoopback(n.Addr) || kind != election.Lead && kind != election.Follow {
+		return func() {}
+	}
+	done = sync.OnceFunc(cores.Outweigh())
+	if kind == election.Follow {
+		time.AfterFunc(attachTime, done)
+	}
+	return done
 }
 
 func (n *node) rejoin(ctx context.Context, upstream postgres.Upstream, task election.Task) error {

@@ -55,8 +55,6 @@ type Config struct {
 	Retention time.Duration
 	// MaxBackends bounds the backends that run clients' statements. The node needs up to 64 more, beside those for advisory locks.
 	MaxBackends int
-	// Networked says that the member is reached from other machines.
-	Networked bool
 	// Spares are the backends that the member has kept as a standby.
 	Spares *warmup.Spares
 	// Stops counts the calls of a backend that the page guard has held up.
@@ -164,9 +162,6 @@ func (s *Service) Serve(ctx context.Context, number Term) error {
 		return err
 	}
 	defer cores.Gather(s.config.Shard)()
-	if s.config.Networked {
-		defer cores.Outweigh()()
-	}
 	defer runtime.KeepAlive(make([]byte, ballast))
 	s.serving.Store(t)
 	t.Ready()
