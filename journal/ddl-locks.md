@@ -67,4 +67,4 @@ Declaring alone made the restarts more common, because statements no longer wait
 
 DDL that insists at once keeps shard 0's work, where it used to run twice. From its first wait it counts as older than any ordinary transaction, and makes way only for a shard that is silent. A move does neither, since it is meant to give way and come again.
 
-On 24 shards behind 40 ms, on six crowded cores, three `ALTER`s took 3.9, 9.2 and 4.2 s, in one run. Before, most got 40001 or had not ended after 20 s. What remains is the wait for holders that stand in a hot row's queue. The aim of 5 s on separate machines has not been measured.
+On 24 shards behind 40 ms, on six crowded cores, three `ALTER`s took 3.9, 9.2 and 4.2 s, in one run. Before, most got 40001 or had not ended after 20 s. What remains is the wait for holders that stand in a hot row's queue. The aim of 5 s on separate machines is [missed](limits.md).

@@ -15,7 +15,7 @@
 
 Those 9,291 are 16,600 statements, which is the size of the fall. The other ten gateways refused about as little as before. With additive balances hardly anybody gives up, and no gateway had over 1,910 sessions.
 
-The product's part is `refusals-cost-goodput`: that gateway's machine was full, and it served under half of what it had. Members also became a tenth dearer, most of all where the hosts stole time, which is not explained.
+The product's part was that this gateway served under half of what it had. [Its collector](gateway-collects-all-the-time.md) is the likely cause: since that was mended, one with 4,500 sessions has served 16,100 statements a second. Members also became a tenth dearer, most of all where the hosts stole time, which is not explained.
 
 **Fix.** After its own server, a client tries the others in a random order. The long run has not been repeated.
 
