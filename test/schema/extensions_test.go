@@ -48,6 +48,30 @@ func TestAllowedExtensions(t *testing.T) {
 	}
 }
 
+// The update drops support functions of the index, which a backend remembers once it has planned a query on the table.
+func TestBackendsForgetAnUpdatedExtension(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	s := c.Session(t, 0)
+	s.RunEach("CREATE EXTENSION cube VERSION '1.2'", "CREATE TABLE places (id int PRIMARY KEY, at cube); CREATE INDEX ON places USING gist (at)",
+		"CREATE TABLE others (LIKE places)", "SELECT create_distributed_table('places', 'id'), create_distributed_table('others', 'id')")
+	// Open transactions have a backend each.
+	insertBeside := func(from int, table string) {
+		var writers []testcluster.Session
+		for i := from; i < from+3; i++ {
+			w := c.Session(t, 0)
+			w.Run("BEGIN; INSERT INTO %s SELECT g, cube(g) FROM generate_series(%d00, %[2]d99) g; SELECT count(*) FROM places", table, i)
+			writers = append(writers, w)
+		}
+		for _, w := range writers {
+			w.Run("COMMIT")
+		}
+	}
+	insertBeside(1, "others")
+	s.Run("ALTER EXTENSION cube UPDATE")
+	insertBeside(4, "places")
+	s.Want("300", "SELECT count(*) FROM places")
+}
+
 func TestAnExtensionsSettingsAreKnownOnEveryBackend(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 1})
 	s := c.Session(t, 0)
