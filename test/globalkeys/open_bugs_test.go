@@ -31,8 +31,8 @@ func TestARenameBeforeADeferredKeyIsChecked(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
 	s.RunEach("CREATE TABLE cards (k int, rank int UNIQUE INITIALLY DEFERRED, holder bigint REFERENCES members INITIALLY DEFERRED)",
 		"SELECT create_distributed_table('cards', 'k')")
-	for _, column := range []string{"rank", "holder"} {
-		_, err := s.Try("BEGIN; INSERT INTO cards VALUES (1, 1, 1); ALTER TABLE cards RENAME %s TO other", column)
+	for _, change := range []string{"ALTER TABLE cards RENAME holder TO other", "DO $$BEGIN ALTER TABLE cards RENAME rank TO other; END$$"} {
+		_, err := s.Try("BEGIN; INSERT INTO cards VALUES (1, 1, 1); %s", change)
 		testcluster.KnownBug(t, "rename-meets-deferred-key", testcluster.SQLState(err) == "55006")
 		s.Run("ROLLBACK")
 	}

@@ -263,6 +263,7 @@ BEGIN
     UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = tg_relid AND tgname = tg_name;
   ELSIF pg_sluice.column_seal(tg_relid, tg_argv[2]::smallint[]) = tg_argv[3] THEN
     EXECUTE 'SELECT ' || tg_argv[1] USING NEW, OLD, tg_relid;
+    PERFORM set_config('sluice.key_fired', 'on', true);
   ELSIF sluice.changing() IS NULL THEN
     PERFORM sluice.restart_code('a column of a key has changed');
   ELSE
@@ -408,6 +409,31 @@ BEGIN
       SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE oid = target
       UNION SELECT classid, objid FROM users JOIN pg_depend ON (refclassid, refobjid) = (class, id) WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
     SELECT FROM users JOIN pg_class c ON (c.tableoid, c.oid) = (class, id) WHERE relkind NOT IN ('c', 'v'));
+END $$;
+
+-- Names a table's global keys whose triggers have yet to fire. PostgreSQL shows that only by firing them, which is undone.
+-- SET CONSTRAINTS goes by names, so a key with a namesake is left out.
+CREATE FUNCTION sluice.pending_keys(target text, token bytea) RETURNS text LANGUAGE plpgsql :PRIVILEGED AS $$
+DECLARE
+  key text;
+  pending text[];
+BEGIN
+  PERFORM sluice.authorize(token);
+  FOR key IN SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint k
+    WHERE conrelid = to_regclass(target) AND contype <> 'f' AND oid IN (SELECT tgconstraint FROM sluice.key_triggers WHERE tgrelid = conrelid) AND condeferrable
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE (conname, connamespace) = (k.conname, k.connamespace) AND oid <> k.oid)
+  LOOP
+    BEGIN
+      PERFORM set_config('sluice.key_fired', '', true);
+      EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', key);
+      IF sluice.backend_setting('sluice.key_fired', true) = 'on' THEN
+        pending := pending || key;
+      END IF;
+      RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+    END;
+  END LOOP;
+  RETURN array_to_string(pending, ', ');
 END $$;
 
 -- The label of a scaffold on shard 0 has the name that its key is to get; see ddl/fillkey.go.

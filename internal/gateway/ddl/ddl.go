@@ -147,6 +147,9 @@ func (c *change) run() error {
 	if handled, err := c.runTemporary(); handled {
 		return err
 	}
+	if err := c.checkPendingKeys(); err != nil {
+		return err
+	}
 	c.narrow = c.mayKeepToTables()
 	if err := c.bindFills(); err != nil {
 		return err
