@@ -181,7 +181,7 @@ func (c *Catalog) checkKeyFunctions(r *Relation) {
 	for _, k := range r.GlobalKeys {
 		for _, oid := range k.Calls {
 			f := c.functionByOID[oid]
-			if f == nil || f.Volatility == Immutable && f.Reach == Anywhere && !f.Folds && !f.Writes && !f.Role && f.Asks == "" && !slices.Contains(f.Types, pgtype.TimestamptzOID) {
+			if f == nil || f.Volatility == Immutable && f.Reach == Anywhere && !f.Folds && !f.Writes && !f.Role && c.asksNothing(f) && !slices.Contains(f.Types, pgtype.TimestamptzOID) {
 				continue
 			}
 			r.obstruct(Obstacle{

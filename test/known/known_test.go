@@ -93,20 +93,6 @@ func TestEqualNoticesOfACascade(t *testing.T) {
 	testcluster.Check(t, conn.Close(t.Context()))
 }
 
-func TestRecursionOverATypeWithALength(t *testing.T) {
-	s := begin(t, "CREATE TABLE steps (k int, name varchar(10)); INSERT INTO steps VALUES (1, 'b')")
-	got := s.spread(`WITH RECURSIVE r (k, name) AS (SELECT 0, 'a'::varchar(10) UNION ALL SELECT s.k, s.name FROM steps s JOIN r ON s.k - 1 = r.k)
-		SELECT name FROM r ORDER BY k`, "a; b", "steps")
-	testcluster.KnownBug(t, "recursion-refuses-lengths", got == "0A000")
-}
-
-func TestAGlobalKeysFunctionThatConcatenates(t *testing.T) {
-	s := begin(t, `CREATE TABLE people (k int, first text, last text);
-		CREATE FUNCTION whole(a text, b text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT a || b'`)
-	got := s.spread("CREATE UNIQUE INDEX ON people (whole(first, last))", "CREATE INDEX", "people")
-	testcluster.KnownBug(t, "key-function-refuses-concatenation", got == "0A000")
-}
-
 func TestATimeZoneWithSeconds(t *testing.T) {
 	s := begin(t, "CREATE TABLE items (k int)")
 	s.distribute("items")

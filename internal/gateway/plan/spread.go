@@ -246,6 +246,7 @@ func (b *builder) build(s source, earlier *builder) (*physical.Program, error) {
 		b.rendered = nil
 		b.castRows(b.lostRows(earlier))
 	}
+	b.dropFirstTermsLengths()
 	program, err := b.finish(copyOut, want)
 	if isRefusal(err) && sqlerr.From(err).Code != sqlerr.CodeUnsupported {
 		// PostgreSQL took the client's statement, so the fault is in what it was turned into.

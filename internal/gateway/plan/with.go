@@ -80,6 +80,36 @@ func (b *builder) emptyUnused(node *pg.Node) error {
 	return nil
 }
 
+// dropFirstTermsLengths has the casts in a recursive query's first term give a type without its length or precision, once they have applied it.
+// Gathered columns have none, and PostgreSQL wants a length in the first term to hold for the other too.
+func (b *builder) dropFirstTermsLengths() {
+	for _, cte := range b.bound.CTEs {
+		if !cte.Recursive || len(cte.Query.Operands) != 2 {
+			continue
+		}
+		first := cte.Query.Operands[0].Select
+		if first.DistinctClause != nil && first.SortClause != nil { // it must be sorted by its very columns
+			continue
+		}
+		var values []**pg.Node
+		for _, item := range first.TargetList {
+			values = append(values, &item.GetResTarget().Val)
+		}
+		for _, row := range first.ValuesLists {
+			for i := range row.GetList().Items {
+				values = append(values, &row.GetList().Items[i])
+			}
+		}
+		for _, value := range values {
+			to := (*value).GetTypeCast().GetTypeName()
+			if schema, name := tree.Name(to.GetNames()); to.GetTypmods() != nil && schema == "pg_catalog" {
+				*value = tree.Cast(*value, schema, name)
+				(*value).GetTypeCast().TypeName.ArrayBounds, b.rendered = to.ArrayBounds, nil
+			}
+		}
+	}
+}
+
 func (b *builder) replaceUses(bound *scope.Statement, cte *scope.CTE) error {
 	contents, err := b.dissolve(bound, cte)
 	if err != nil {

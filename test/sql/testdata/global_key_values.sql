@@ -96,6 +96,20 @@ refused: CREATE OR REPLACE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUT
 refused: ALTER FUNCTION tidied VOLATILE
 CREATE FUNCTION day_of(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE RETURN $1::date
 refused: CREATE UNIQUE INDEX ON job (day_of(to_timestamp(id * 86400)))
+-- Text and integers print alike under all settings.
+CREATE FUNCTION tagged(a text, n int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$DECLARE tag varchar(9) := n::text; BEGIN RETURN global_key_values.folded(a) || '-' || tag; END$$
+CREATE FUNCTION joined(a text, n int) RETURNS text LANGUAGE sql IMMUTABLE RETURN concat_ws(' ', tagged(a, n), n + 1)
+CREATE TABLE named (k int, a text, n int)
+sluice: SELECT create_distributed_table('named', 'k')
+CREATE UNIQUE INDEX ON named (joined(a, n))
+INSERT INTO named VALUES (1, 'a', 1), (2, 'a', 2)
+error: INSERT INTO named VALUES (3, 'A', 1)
+refused: CREATE OR REPLACE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN $1 || sqrt(length($1))
+refused: CREATE OR REPLACE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT $1 || length($1) ^ -1$$
+refused: CREATE OR REPLACE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT $1 || date '2020-01-02'$$
+refused: CREATE OR REPLACE FUNCTION folded(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$DECLARE b bytea := $1; BEGIN RETURN 'x'::text || b::text; END$$
+CREATE FUNCTION dated(a text, d date) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT a || d'
+refused: CREATE UNIQUE INDEX ON named (dated(a, date '2020-01-01' + n))
 DROP FUNCTION in_mask CASCADE
 INSERT INTO job VALUES (61, 'JOB 9')
 

@@ -44,6 +44,13 @@ DECLARE walk CURSOR FOR WITH RECURSIVE r (x) AS (SELECT 140 UNION ALL SELECT nex
 FETCH 5 FROM walk
 COMMIT
 sluice: RESET sluice.gather_memory
+-- Gathered columns have no lengths. The first term's are still applied.
+WITH RECURSIVE r (x, name) AS (SELECT 300, 'longer than twenty letters'::varchar(20) UNION ALL SELECT id, n.name FROM nodes n JOIN r ON parent = x) TABLE r
+WITH RECURSIVE r (x, name) AS (VALUES (300, 'a'::varchar(20)), (301, 'b'::varchar(20)) UNION SELECT id, n.name FROM nodes n JOIN r ON parent - 1 = x) TABLE r
+WITH RECURSIVE r AS (SELECT 300 AS x, 1.25::numeric(5, 1), 'a'::char(3), '{abc}'::varchar(2)[], '1 day 2:03'::interval hour
+ UNION ALL SELECT id, w, c, v, i FROM (SELECT id, parent, (id / 7.0)::numeric(5, 1), 'b'::char(3), ARRAY[name]::varchar(2)[], (id * interval '1 min')::interval hour FROM nodes ORDER BY id LIMIT 2900)
+ AS n (id, parent, w, c, v, i) JOIN r ON parent = x) TABLE r
+error: WITH RECURSIVE r (x, name) AS (SELECT 300, 'a'::varchar(5) UNION ALL SELECT id, n.name FROM nodes n JOIN r ON parent = x) TABLE r
 DELETE FROM nodes WHERE id IN (WITH RECURSIVE r (x) AS (SELECT 300 UNION ALL SELECT id FROM nodes JOIN r ON parent = x) TABLE r)
 SELECT count(*) FROM nodes
 DROP TABLE nodes, edges, chain
