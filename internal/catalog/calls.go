@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	_ "embed"
 	"os"
 	"slices"
@@ -122,6 +123,9 @@ func (c *Catalog) chooseCalls(f *Function, at home) {
 		ids := c.idSites(f, at)
 		for i := range layout.Sites {
 			site := layout.Sites[i].Code
+			if f.whole.Abandoned() {
+				return
+			}
 			if _, calls := f.calls[i]; calls || !ids[i] && c.staysAt(at, f, site) {
 				continue
 			}
@@ -205,6 +209,9 @@ func (c *Catalog) readsOwnCopy(f *Function, site Footprint) bool {
 func (c *Catalog) useCalls(u *Usage, f *Function) {
 	spell := sync.OnceValue(func() func(string) string { return c.speller(f) })
 	for _, i := range f.callSites() {
+		if f.whole.Abandoned() {
+			return
+		}
 		site := f.layout().Sites[i].Code
 		far := c.usage(site, f, nil)
 		effects := callingEffects(f, far)
@@ -297,17 +304,17 @@ func (c *Catalog) callingBody(f *Function, settings []string) string {
 	}
 	spell := c.speller(f)
 	posted := slices.DeleteFunc(f.callSites(), func(site int) bool { return !c.mayPost(f, site, spell) })
-	code := f.layout().With(routine.Calling{
+	body, ok := f.layout().With(routine.Calling{
 		Posted: posted, AtHome: f.atHome, Announced: announced,
 		Sites: f.calls, Paced: c.pacedCalls(f), Steady: f.Volatility != Volatile, Settings: settings, Results: results, Set: f.ReturnsSet, Whole: whole,
 		Spell: spell, Spellings: c.transitionSpellings(f),
 		PerStatement: c.hasTrigger(f, (*Relation).asksToAct),
 		OnCopies:     slices.ContainsFunc(c.fired()[f.OID], func(r *Relation) bool { return r.Kind == Reference }),
-	})
-	if code.Text() == f.whole.Text() {
-		return f.wanted
+	}, func(code *routine.Code) *routine.Guards { return typing{c, code, f}.guards() })
+	if !ok {
+		return f.refusingBody("has thousands of statements that take values from other shards", "Split it into several functions or blocks.")
 	}
-	return typing{c, code, f}.guards().Body()
+	return body
 }
 
 // carried lists the settings of PostgreSQL that any role may change, less those that travel by other means or hold for a whole transaction.
@@ -356,9 +363,9 @@ func (c *Catalog) resultTypes(f *Function) (names []string, known bool) {
 	return names, true
 }
 
-// Block returns a DO block as a function for shard 0, with the body that shard is to run.
-func (c *Catalog) Block(source string) (f *Function, body string) {
-	f = newBlock(source)
+// Block returns a DO block as a function for shard 0, with the body that shard is to run. It gives up once ctx ends.
+func (c *Catalog) Block(ctx context.Context, source string) (f *Function, body string, err error) {
+	f = newBlock(ctx.Done(), source)
 	c.deriveValues(f)
 	underived := *f
 	c.deriveBody(f)
@@ -368,12 +375,14 @@ func (c *Catalog) Block(source string) (f *Function, body string) {
 		c.deriveBody(f)
 		f.widen(c.functionUsage(f))
 	}
-	c.rewrite(f, c.carriedSettings(f))
-	return f, f.wanted
+	if ctx.Err() == nil {
+		c.rewrite(f, c.carriedSettings(f))
+	}
+	return f, f.wanted, context.Cause(ctx)
 }
 
-func newBlock(source string) *Function {
-	f := &Function{Name: "inline_code_block", Language: "plpgsql", Source: source, BodyLength: len(source), Volatility: Volatile}
+func newBlock(done <-chan struct{}, source string) *Function {
+	f := &Function{Name: "inline_code_block", Language: "plpgsql", Source: source, BodyLength: len(source), Volatility: Volatile, done: done}
 	f.read()
 	return f
 }

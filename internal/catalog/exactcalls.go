@@ -20,9 +20,9 @@ func (c *Catalog) meetsInexact(f *Function) bool {
 	if f.whole.Dynamic != "" && c.hasInexact() {
 		return true
 	}
-	relations, functions := c.fired()[f.OID], append(c.calledBy(f.whole), f)
+	relations, functions := slices.Clone(c.fired()[f.OID]), append(c.calledBy(f.whole), f)
 	for _, t := range f.whole.Tables {
-		relations = slices.Concat(relations, c.tablesNamed(t))
+		relations = append(relations, c.tablesNamed(t)...)
 	}
 	types := slices.Concat(c.TypesIn(relations, functions), f.Types)
 	for _, name := range f.whole.Types {

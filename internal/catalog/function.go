@@ -123,6 +123,8 @@ type Function struct {
 	mentionsDepth, namesInexact         bool
 	// blind says where it cannot check that.
 	blind string
+	// done is that of the statement, if this is a DO block.
+	done <-chan struct{}
 	// arity is the number of a built-in's arguments, or -1 for any.
 	arity int
 }
@@ -180,7 +182,7 @@ func (f *Function) read() {
 }
 
 func (f *Function) parse() {
-	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil}
+	header := routine.Header{Name: f.Name, Arguments: slices.Clone(f.Names), Outputs: f.HasOutputs || f.Outputs != nil, Done: f.done}
 	header.Types = map[string]string{}
 	for i, a := range f.Arguments {
 		position := f.Position(i+1) - 1

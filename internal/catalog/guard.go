@@ -240,7 +240,5 @@ func (t typing) castsToDate() bool {
 	})
 }
 
-// GuardBlock returns the body of a DO block as shards must run it.
-func (c *Catalog) GuardBlock(source string) string {
-	return typing{c, routine.Read(Rebind(source, "plpgsql")), nil}.guards().Body()
-}
+// GuardBlock returns the body of a DO block, which has been rebound, as shards must run it.
+func (c *Catalog) GuardBlock(code *routine.Code) string { return typing{c, code, nil}.guards().Body() }

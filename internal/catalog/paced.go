@@ -65,7 +65,7 @@ func (f *Function) mayLoopAlone() bool {
 
 // PaceBlock returns the guarded body of a DO block that makes no calls, with the loops that it must have.
 func (c *Catalog) PaceBlock(body string) string {
-	if f := newBlock(body); f.layout != nil {
+	if f := newBlock(nil, body); f.layout != nil {
 		return routine.PaceLoops(body, c.loopPaces(f))
 	}
 	return body

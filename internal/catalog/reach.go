@@ -47,7 +47,8 @@ func (c *Catalog) deriveFunctions() {
 	settings, barred := c.carriedSettings(), c.barred()
 	for _, f := range c.functions {
 		if why := barred[f]; why != "" {
-			f.wanted = routine.WithOwnText(f.refusingBody(why), f.whole.Text())
+			hint := "Send that statement from the client, and call the function from no index, check or statistics."
+			f.wanted = routine.WithOwnText(f.refusingBody(why, hint), f.whole.Text())
 		} else {
 			c.rewrite(f, settings)
 		}

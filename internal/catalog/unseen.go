@@ -66,8 +66,7 @@ func (c *Catalog) barred() map[*Function]string {
 	return why
 }
 
-func (f *Function) refusingBody(why string) string {
-	hint := "Send that statement from the client, and call the function from no index, check or statistics."
+func (f *Function) refusingBody(why, hint string) string {
 	refusal := "sluice.refuse(" + sqltext.Literal("a function that "+why+" cannot run on a shard") + ", " + sqltext.Literal(hint) + ");"
 	if f.Language == "sql" { // its last statement must still fit its result
 		return "SELECT " + refusal + f.whole.Text()

@@ -69,8 +69,10 @@ func (u *Usage) widen(reach Reach, why string) {
 }
 
 // Analyze tells what a PL/pgSQL block, a statement or an expression may do.
-func (c *Catalog) Analyze(source string) Usage {
-	code := routine.Read(source)
+func (c *Catalog) Analyze(source string) Usage { return c.AnalyzeCode(routine.Read(source)) }
+
+// AnalyzeCode is Analyze for what has been read.
+func (c *Catalog) AnalyzeCode(code *routine.Code) Usage {
 	u := c.usage(code, nil, nil)
 	u.Varies = u.Varies || u.Unordered || code.ClockKeywords // only stored code is bound to the transaction's time
 	if why := cmp.Or(c.readsOwnClock(code, nil), typing{c, code, nil}.convertsBlindly()); why != "" && !code.ColumnsWin {
@@ -83,8 +85,7 @@ func (c *Catalog) Analyze(source string) Usage {
 }
 
 // MayQuery reports whether code names any table but the system's, or any function but a known built-in one.
-func (c *Catalog) MayQuery(source string) bool {
-	code := routine.Read(source)
+func (c *Catalog) MayQuery(code *routine.Code) bool {
 	return slices.ContainsFunc(code.Tables, func(t routine.Table) bool { return !isSystemTable(t) }) ||
 		slices.ContainsFunc(c.calledBy(code), func(f *Function) bool { return !f.Builtin() || f.Unbounded })
 }

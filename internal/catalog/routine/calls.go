@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
@@ -50,7 +51,7 @@ type Calling struct {
 	AtHome string
 	// Sites has the statement of each site that calls, by its index.
 	Sites map[int]Bound
-	// Posted are those that need not wait, if their statement allows it. Each InsertsOneRow.
+	// Posted are those that need not wait, if their statement allows it, in order. Each InsertsOneRow.
 	Posted []int
 	// Paced has those that take their rows bit by bit.
 	Paced map[int]Want
@@ -108,8 +109,9 @@ func (l *Layout) askToAct(how *Calling) string {
 		"IF %[2]s IS NULL THEN RETURN NULL; END IF; END; END IF; ", how.Spellings, how.firing)
 }
 
-// With returns the code with its calls. Each line keeps its number.
-func (l *Layout) With(how Calling) *Code {
+// With returns the body with its calls, and with the guards that it then needs. Each line keeps its number.
+// It reports false if that body is too long to be searched for them.
+func (l *Layout) With(how Calling, guards func(*Code) *Guards) (body string, ok bool) {
 	var edits []edit
 	opening, first := "BEGIN ", "IF sluice.await_turn() THEN END IF; "
 	if len(how.Announced) > 0 {
@@ -134,14 +136,32 @@ func (l *Layout) With(how Calling) *Code {
 	for _, b := range l.blocks {
 		edits = append(edits, edit{b.at, b.at, fmt.Sprintf(" IF sluice.enter_block(%d) THEN END IF; ", b.depth)})
 	}
+	// A call that assigns nothing needs no guard, and is many times as long as its statement. It goes in once the rest has been read.
+	placeholder := " NULL/*" + l.code.unusedName("call") + " "
+	var unread []string
 	for i := range l.Sites {
-		if bound, calls := how.Sites[i]; calls {
-			edits = append(edits, l.edits(i, bound, &how)...)
+		bound, calls := how.Sites[i]
+		if !calls {
+			continue
+		}
+		edits = append(edits, l.edits(i, bound, &how)...)
+		if s, last := &l.Sites[i], &edits[len(edits)-1]; s.kind == statementSite && !s.dynamic && !bound.isCall && s.into == "" {
+			unread = append(unread, last.text)
+			last.text = fmt.Sprint(placeholder, len(unread)-1, "*/")
 		}
 	}
 	// What is put before a statement or after an expression comes before what replaces the text there.
 	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Or(a.start-b.start, a.end-b.end) })
-	return l.variant(inOrder(l.code.body, edits), "")
+	if body = inOrder(l.code.body, edits); len(body) > maxBody {
+		return "", false
+	}
+	parts := strings.Split(guards(l.variant(body, "")).Body(), placeholder)
+	for i := 1; i < len(parts); i++ {
+		number, rest, _ := strings.Cut(parts[i], "*/")
+		n, _ := strconv.Atoi(number)
+		parts[i] = unread[n] + rest
+	}
+	return strings.Join(parts, ""), true
 }
 
 // maxVariants is how many a Layout keeps.
@@ -169,7 +189,7 @@ func (l *Layout) edits(i int, bound Bound, how *Calling) (edits []edit) {
 		// An empty loop sets FOUND without its name, which a variable may have taken.
 		text = fmt.Sprintf("DECLARE %s pg_catalog.int8; BEGIN EXECUTE sluice.call(%s) %s; GET DIAGNOSTICS %[1]s = ROW_COUNT; "+
 			"FOR sluice_once IN 1 .. pg_catalog.int4(pg_catalog.int84gt(%[1]s, 0)) LOOP END LOOP; END", l.code.unusedName("count"), arguments, s.into)
-		if slices.Contains(how.Posted, i) {
+		if _, posted := slices.BinarySearch(how.Posted, i); posted {
 			text = l.posting(bound, how, text)
 		}
 	case s.kind == statementSite && bound.outputs != nil:

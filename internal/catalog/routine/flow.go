@@ -102,7 +102,7 @@ func (c *Code) findFlows() {
 	words, _ := Words(c.body)
 	r := flowReader{Code: c, words: words}
 	declaring := false
-	for i := 0; i < len(words); {
+	for i := 0; i < len(words) && !c.Abandoned(); {
 		target, after := r.target(i)
 		switch end := r.find(i, ";"); {
 		case r.is(i, "#", "<<"):

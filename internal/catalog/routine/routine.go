@@ -5,6 +5,7 @@ package routine
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -164,6 +165,18 @@ type Header struct {
 	Outputs bool
 	// Types has the types of the input arguments, by name and as $1.
 	Types map[string]string
+	// Done, once it is closed, ends the reading of the body, its Layout and its variants. They are then unreadable.
+	Done <-chan struct{}
+}
+
+// Abandoned reports whether nobody waits for the code any longer.
+func (c *Code) Abandoned() bool {
+	select {
+	case <-c.header.Done:
+		return true
+	default:
+		return false
+	}
 }
 
 // Function reads a function's body, and further SQL that a call may run, such as the arguments' defaults.
@@ -185,14 +198,17 @@ func Function(h Header, language, body, further string) *Code {
 }
 
 // Read reads a PL/pgSQL block, statements of SQL, or one expression.
-func Read(source string) *Code {
+func Read(source string) *Code { return ReadUntil(nil, source) }
+
+// ReadUntil is Read with a Header's Done.
+func ReadUntil(done <-chan struct{}, source string) *Code {
 	language := "sql"
 	if words, _ := Words(source); len(words) > 0 && slices.ContainsFunc([]string{"begin", "declare", "<<", "#"}, words[0].Is) {
 		language = "plpgsql"
 	} else if _, err := sqltext.Parse(source); err != nil {
 		source = "SELECT " + source
 	}
-	return Function(Header{}, language, source, "")
+	return Function(Header{Done: done}, language, source, "")
 }
 
 // Statement returns the tree of one statement, or nil.
@@ -249,6 +265,10 @@ func (c *Code) add(sql string, targets ...Variable) {
 }
 
 func (c *Code) addStep(step Step) {
+	if c.Abandoned() {
+		c.unreadable(context.Canceled)
+		return
+	}
 	statements, err := sqltext.Parse(step.SQL)
 	if err != nil {
 		c.unreadable(err)

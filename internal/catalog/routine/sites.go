@@ -94,6 +94,9 @@ func (c *Code) Layout(trigger bool) *Layout {
 		return Function(c.header, c.language, applied(c.body, edits), "").Layout(trigger)
 	}
 	for i := range r.layout.Sites {
+		if c.Abandoned() {
+			return nil
+		}
 		s := &r.layout.Sites[i]
 		if s.Code = SQL(s.sql); s.dynamic {
 			s.Code = &Code{Dynamic: runTimeSQL}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/shardwire"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 )
@@ -40,6 +41,8 @@ type change struct {
 	resets bool
 	// fires says that the statement is a TRUNCATE whose triggers may read rows.
 	fires bool
+	// lastRead is the latest result of read.
+	lastRead *routine.Code
 	// ownBodies undo what bindBuilt did to functions.
 	ownBodies []shardwire.Statement
 	// settings names those that its code may set.

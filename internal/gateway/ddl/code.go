@@ -17,7 +17,7 @@ import (
 // runCode runs a DO block, SELECT or CALL that changes the schema. Code that uses no rows runs on every
 // shard. Other code runs on shard 0, where the plain tables are, and the DDL that it ran is relayed to the rest.
 func (c *change) runCode(source string) error {
-	u := c.before.Analyze(source)
+	u := c.before.AnalyzeCode(c.read(source))
 	c.rowless = u.DDL && !u.Rows && !u.Dynamic
 	switch allowed, err := c.hasRights(u.CallsDDL || u.Dynamic); {
 	case err != nil:
@@ -30,8 +30,8 @@ func (c *change) runCode(source string) error {
 	if err := c.lock(); err != nil {
 		return err
 	}
-	u = c.before.Analyze(source)
-	c.queries, c.calls, c.resets = c.before.MayQuery(source), u.Code || u.Dynamic, u.Resets
+	u = c.before.AnalyzeCode(c.read(source))
+	c.queries, c.calls, c.resets = c.before.MayQuery(c.read(source)), u.Code || u.Dynamic, u.Resets
 	for _, set := range u.Sets {
 		c.settings = append(c.settings, set.Name)
 	}
@@ -48,7 +48,7 @@ func (c *change) runCode(source string) error {
 			return c.explainForeignKey(err)
 		}
 		// It may have used a partition that it made itself.
-		return staysOnShardZero(c.after.Analyze(source))
+		return staysOnShardZero(c.after.AnalyzeCode(c.read(source)))
 	case c.Tree.GetDoStmt() != nil || u.CallsDDL || tree.Any(c.Tree, func(n *pg.Node) bool { return n.GetRangeVar() != nil }):
 		return c.explainRowTest(c.explainUnmoved(c.explainForeignKey(c.everywhere(block))))
 	}

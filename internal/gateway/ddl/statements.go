@@ -72,6 +72,14 @@ func (c *change) truncateLocked(s *pg.TruncateStmt) error {
 	return c.apply(single, []shardwire.Statement{sql(lock), c.own()}, nil)
 }
 
+// read is routine.Read. A block is asked about many times, and reading a long one takes seconds.
+func (c *change) read(source string) *routine.Code {
+	if c.lastRead == nil || c.lastRead.Text() != source {
+		c.lastRead = routine.Read(source)
+	}
+	return c.lastRead
+}
+
 // runBlock runs a DO block, which stays on shard 0 if it holds no DDL.
 func (c *change) runBlock(s *pg.DoStmt) error {
 	if source := tree.BlockSource(s); c.isRoleBlock(source) {
@@ -83,8 +91,9 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 	} else if children != nil {
 		c.SQL = "DO " + sqltext.Literal(source)
 	}
-	u := c.before.Analyze(catalog.Rebind(source, "plpgsql"))
-	if bound := c.before.GuardBlock(source); bound != source {
+	rebound := c.read(c.read(source).Rebind(source, "plpgsql"))
+	u := c.before.AnalyzeCode(rebound)
+	if bound := c.before.GuardBlock(rebound); bound != source {
 		source, c.SQL = bound, "DO "+sqltext.Literal(bound)
 	}
 	if (u.Dynamic || u.Holds && u.Catches) && u.Reach <= catalog.ShardZero {
@@ -92,14 +101,17 @@ func (c *change) runBlock(s *pg.DoStmt) error {
 			source, c.SQL = telling, "DO "+sqltext.Literal(telling)
 		}
 	}
-	if why := routine.Read(source).Unshared; why != "" && u.DDL {
+	if why := c.read(source).Unshared; why != "" && u.DDL {
 		return sqlerr.Unsupported("Send that statement from the client.", "this DO block %s", why)
 	}
 	body := source
 	if u.SetsConstraints {
 		body = routine.NoteConstraints(body)
 	}
-	if body = c.before.PaceBlock(body); body != source {
+	if rebound.HasLoops() {
+		body = c.before.PaceBlock(body)
+	}
+	if body != source {
 		c.SQL = "DO " + sqltext.Literal(body)
 	}
 	if u.DDL || u.Dynamic && u.Reach <= catalog.ShardZero {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"log/slog"
 	"math"
 	"runtime/debug"
@@ -9,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/catalog"
+	"github.com/sluicedb/sluice/internal/catalog/routine"
 	"github.com/sluicedb/sluice/internal/sqlerr"
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/sqltext/tree"
@@ -43,6 +45,9 @@ func (s source) planIn(turn *seat) (_ *Plan, err error) {
 	}
 	if len(statements) > 1 {
 		return nil, sqlerr.New("42601", "cannot insert multiple commands into a prepared statement")
+	}
+	if statements[0].Stmt.GetDoStmt() != nil {
+		return s.planBlock(turn.context(), statements[0].Stmt)
 	}
 	names, oversees := bareNames(statements[0].Stmt), s.oversees(statements[0].Stmt)
 	statement, err := s.classify(statements[0].Stmt)
@@ -136,23 +141,38 @@ func (s source) classify(node *pg.Node) (Statement, error) {
 		return &Unlisten{n.UnlistenStmt.Conditionname}, nil
 	case *pg.Node_NotifyStmt:
 		return &Notify{n.NotifyStmt.Conditionname, n.NotifyStmt.Payload}, nil
-	case *pg.Node_DoStmt:
-		return s.block(node, tree.BlockSource(n.DoStmt))
 	case *pg.Node_AlterTableStmt, *pg.Node_CreateStmt, *pg.Node_TruncateStmt:
 		return s.ddlWithCode(node)
 	}
 	return &DDL{Tree: node}, nil
 }
 
-func (s source) block(node *pg.Node, code string) (Statement, error) {
-	u := s.catalog.Analyze(code)
+// planBlock plans DO. A long one takes seconds, so it ends with ctx.
+func (s source) planBlock(ctx context.Context, node *pg.Node) (*Plan, error) {
+	text := tree.BlockSource(node.GetDoStmt())
+	code := routine.ReadUntil(ctx.Done(), text)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	u := s.catalog.AnalyzeCode(code)
 	if u.Syntax != "" && u.Reach == catalog.Unknown && sqltext.Version() <= 17 { // a later grammar may take it
 		return nil, sqlerr.New("42601", "%s", u.Syntax)
 	}
-	if q := s.callingBlock(code, u); q != nil {
-		return q, checkSettings(q.Sets)
+	q, err := s.callingBlock(ctx, text, u)
+	if err != nil {
+		return nil, err
 	}
-	return &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints, textUse: textUse(u.Effects)}, checkSettings(u.Sets)
+	var statement Statement = q
+	if q != nil {
+		err = checkSettings(q.Sets)
+	} else {
+		s.params = 0 // any $n in it belongs to what it defines
+		statement, err = &DDL{Tree: node, Sets: u.Sets, SetsConstraints: u.SetsConstraints, textUse: textUse(u.Effects)}, checkSettings(u.Sets)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.newPlan(statement, bareNamesIn(code)), nil
 }
 
 func (s source) explain(e *pg.ExplainStmt) (Statement, error) {

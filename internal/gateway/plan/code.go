@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -15,21 +16,21 @@ import (
 )
 
 // callingBlock returns a DO block as a Query if it needs the gateway while or after it runs, and else nil.
-func (s source) callingBlock(code string, u catalog.Usage) *Query {
+func (s source) callingBlock(ctx context.Context, code string, u catalog.Usage) (*Query, error) {
 	changesKeys := !u.Dynamic && s.catalog.ChangesGlobalKeys(u.Footprint)
 	if u.DDL || u.Reach != catalog.Unknown && !u.Calls && !u.Defers && !u.Turns && !changesKeys {
-		return nil
+		return nil, nil
 	}
-	f, body := s.catalog.Block(code)
-	if f.Reach > catalog.ShardZero {
-		return nil
+	f, body, err := s.catalog.Block(ctx, code)
+	if err != nil || f.Reach > catalog.ShardZero {
+		return nil, err
 	}
 	q := s.codeQuery("DO", "DO "+sqltext.Literal(body), f)
 	var t traits
 	s.addFunction(&t, f)
 	q.Whole.Route = physical.Route{First: t.shardZero || t.oids || s.catalog.HiddenOnZero, RatherFirst: true}
 	q.Modifies, q.Sets = true, f.Sets
-	return q
+	return q, nil
 }
 
 // codeQuery returns a statement that does nothing but run some functions.

@@ -77,7 +77,7 @@ func TestCallsGrowWithTheirCode(t *testing.T) {
 	cat := testCatalog(1)
 	cost := func(n int) uint64 {
 		return allocated(func() {
-			if f, _ := cat.Block("BEGIN " + repeated(n, "INSERT INTO accounts VALUES (#, '"+strings.Repeat("x", 100)+"');", " ") + " END"); len(f.FixedCalls()) != n {
+			if f, _, _ := cat.Block(t.Context(), "BEGIN "+repeated(n, "INSERT INTO accounts VALUES (#, '"+strings.Repeat("x", 100)+"');", " ")+" END"); len(f.FixedCalls()) != n {
 				t.Errorf("%d of %d inserts call", len(f.FixedCalls()), n)
 			}
 		})
@@ -92,6 +92,44 @@ func TestPlanningEndsWithItsContext(t *testing.T) {
 	cancel()
 	if err := planLong(ctx, longStatements["union"](100)); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The work is measured by what it allocates.
+func TestPlanningABlockEndsWithItsContext(t *testing.T) {
+	cat, code := testCatalog(1), "BEGIN "+repeated(300, "INSERT INTO accounts VALUES (#, 'a');", " ")+" END"
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for name, work := range map[string]func(context.Context) error{
+		"reading": func(ctx context.Context) error {
+			_, err := new(Cache).Plan(ctx, cat, testPath, "DO $$"+code+"$$")
+			return err
+		},
+		"adding calls": func(ctx context.Context) error {
+			_, _, err := cat.Block(ctx, code)
+			return err
+		},
+	} {
+		var finished, stopped error
+		all, part := allocated(func() { finished = work(t.Context()) }), allocated(func() { stopped = work(ended) })
+		if finished != nil || !errors.Is(stopped, context.Canceled) || part > all/4 {
+			t.Errorf("%s: got %v after %d bytes, and with an ended context %v after %d", name, finished, all, stopped, part)
+		}
+	}
+}
+
+// Its calls make a body many times as long, and so too long to be read again.
+func TestALongBlockKeepsItsGuardsOrIsRefused(t *testing.T) {
+	name := strings.Repeat("x", 60) + "#"
+	sum := repeated(40, name, " + ")
+	for statement, want := range map[string]string{
+		"INSERT INTO accounts VALUES (#, " + sum + ");":                "THEN RAISE; END IF",
+		"SELECT count(*) INTO n FROM accounts WHERE id < " + sum + ";": "sluice.refuse(",
+	} {
+		code := "DECLARE n int; " + repeated(40, name+" int;", " ") + " BEGIN " + repeated(240, statement, " ") + " EXCEPTION WHEN others THEN NULL; END"
+		if _, body, err := testCatalog(1).Block(t.Context(), code); err != nil || !strings.Contains(body, want) {
+			t.Errorf("%.20s: got %v, and %d bytes without %q", statement, err, len(body), want)
+		}
 	}
 }
 

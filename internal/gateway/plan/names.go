@@ -32,9 +32,15 @@ func bareNames(statement *pg.Node) (names []string) {
 			note(tree.Name(parts))
 		}
 	}
-	if block := statement.GetDoStmt(); block != nil {
-		for _, table := range routine.Read(tree.BlockSource(block)).Tables {
-			note(table.Schema, table.Name.Name)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// bareNamesIn is bareNames for a block.
+func bareNamesIn(code *routine.Code) (names []string) {
+	for _, table := range code.Tables {
+		if table.Schema == "" {
+			names = append(names, table.Name.Name)
 		}
 	}
 	slices.Sort(names)

@@ -60,6 +60,13 @@ type seat struct {
 	limit int
 }
 
+func (s *seat) context() context.Context {
+	if s == nil {
+		return context.Background()
+	}
+	return s.ctx
+}
+
 // maxTokens returns the most that the statement may have.
 func (s *seat) maxTokens() int {
 	if s == nil || s.limit == 0 {
