@@ -3,6 +3,8 @@ package catalog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/sluicedb/sluice/internal/sqlerr"
 )
 
 // A shard runs its own keys' actions with the write that sets them off, and so before any check that waits for the gateway.
@@ -78,6 +80,47 @@ func (c *Catalog) overtakenFrom(start Written, check, action Edge) *ForeignKey {
 		}
 	}
 	return nil
+}
+
+// CheckWritesInTurn refuses the writes of one statement, given in PostgreSQL's order, if an action of one may take a row from an earlier check of another.
+func (c *Catalog) CheckWritesInTurn(writes []Change) error {
+	if len(writes) < 2 {
+		return nil
+	}
+	var all []Written
+	for i, write := range writes {
+		if r := c.relationByOID[write.Table]; r != nil {
+			for w := range c.Reaches(Written{Table: r, Kinds: write.Kinds, Columns: write.Columns}, AnyKey) {
+				w.Path = slices.Insert(slices.Clip(w.Path), 0, uint32(i))
+				all = append(all, w)
+			}
+		}
+	}
+	for _, checked := range all {
+		for _, check := range checked.Table.referrers {
+			if check.OnShard() || !check.checksAtOnce(checked) {
+				continue
+			}
+			for _, acted := range all {
+				i := slices.IndexFunc(acted.Table.referrers, func(action Edge) bool { return action.hidesChild(acted, check) })
+				if i >= 0 && acted.Path[0] != checked.Path[0] && ComparePaths(checked.Path, acted.Path) < 0 {
+					return sqlerr.Unsupported("Run two statements in one transaction.",
+						"a shard would run the action of the foreign key %s before another write's check of %s", acted.Table.referrers[i].Name, check.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// hidesChild is takesChild for a check that another write has set off. Shards note a deleted child only if one write can come to both keys.
+func (e Edge) hidesChild(parent Written, check Edge) bool {
+	if e.Child != check.Child || !e.OnShard() {
+		return false
+	}
+	kinds, noted := e.Action(parent).Kinds, check.Child.CrossingOf(check.Name).Overtaking
+	isNoted := noted != nil && slices.ContainsFunc(noted.Cascades, func(columns []string) bool { return slices.Equal(columns, e.Columns) })
+	return kinds&Update != 0 && overlap(e.Columns, check.Columns) || kinds&Delete != 0 && !isNoted
 }
 
 // checksAtOnce reports whether writes to its parent have the key look for children before their statement ends.

@@ -27,6 +27,28 @@ func TestActionsThatDifferFromPostgres(t *testing.T) {
 	s.Want("0", "DELETE FROM users; SELECT count(*) FROM tickets")
 }
 
+func TestOrdersThatGeneratedWebsHaveFound(t *testing.T) {
+	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
+	near, far := s.clubOn(0), s.clubOn(1)
+	s.Run(`CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE); CREATE TABLE log (id int, what text);
+		CREATE TABLE posts (editor int REFERENCES users ON DELETE SET NULL, author int REFERENCES users ON DELETE CASCADE);
+		CREATE TABLE letters (sender int REFERENCES users ON UPDATE CASCADE, reader int REFERENCES users ON UPDATE CASCADE);
+		SELECT create_distributed_table('users', 'id'), create_distributed_table('posts', 'author'), create_distributed_table('log', 'id');
+		CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (0, tg_table_name); RETURN NULL; END';
+		CREATE TRIGGER log AFTER UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION log();
+		CREATE TRIGGER log BEFORE UPDATE ON letters EXECUTE FUNCTION log()`)
+	s.Run("INSERT INTO users VALUES (%d, 'a'), (%d, 'b')", near, far)
+
+	_, err := s.Try("WITH freed AS (UPDATE users SET name = 'c' WHERE id = %d) UPDATE users SET name = 'a' WHERE id = %d", near, far)
+	testcluster.KnownBug(t, "value-is-taken-before-it-is-freed", err == nil)
+
+	s.Run("INSERT INTO posts VALUES (%d, %[1]d); DELETE FROM users WHERE id = %[1]d", near)
+	testcluster.KnownBug(t, "cascade-skips-update-trigger", s.Int("SELECT count(*) FROM log WHERE what = 'posts'") == 0)
+
+	s.Run("DROP TABLE posts; UPDATE users SET id = -id")
+	testcluster.KnownBug(t, "each-action-fires-statement-trigger", s.Int("SELECT count(*) FROM log WHERE what = 'letters'") == 2)
+}
+
 func TestAnActionLendsNoTriggerTheOwnersRole(t *testing.T) {
 	s := newScene(t, testcluster.Options{Shards: 2, Replicas: 1, Gateways: 1})
 	if s.Run("SHOW server_version_num") >= "180000" {

@@ -121,7 +121,6 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 	}
 	in.Relation, in.Effect, in.Sets, in.SetsConstraints = r.OID, a.effect, a.setsOnCopies, a.reach.SetsConstraints
 	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r, in.Freezes)
-	in.Access.Waits |= shardwire.If(in.SetsConstraints, shardwire.Settles)
 	in.Access.Care |= shardwire.If(in.keepsKeys(), shardwire.Sifted)
 	in.ChangesGlobalKeys, in.Calls, in.posts = a.leavesChecks(), a.reach.Calls, a.catalog.Posts(a.reach.Effects, a.reach.footprint)
 	if in.Calls && c.WhereClause != nil {

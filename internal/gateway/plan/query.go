@@ -181,6 +181,9 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		for _, write := range exchange.Writes(a.bound) {
 			q.Targets = append(q.Targets, a.change(write))
 		}
+		if err := a.catalog.CheckWritesInTurn(q.Targets); err != nil {
+			return nil, err
+		}
 	}
 	q.WritesInWith = q.Command == "SELECT" && slices.ContainsFunc(a.bound.Queries, func(q *scope.Query) bool { return q.Target != nil })
 	if q.ObjectParams, err = a.objectParams(); err != nil {
@@ -226,7 +229,6 @@ func (s source) query(node *pg.Node) (*Query, error) {
 		q.Split = nil
 	}
 	q.SetsConstraints, q.LocksForSession = a.reach.SetsConstraints, a.callsFar && tree.Any(node, isSessionLock)
-	q.Access.Waits |= shardwire.If(a.reach.SetsConstraints, shardwire.Settles)
 	if q.SetsConstraints && len(a.reach.footprint) == 0 {
 		q.Access.Refers, q.Access.Keys.All = shardwire.AllTables, true // as for the statement itself
 	}

@@ -1,8 +1,8 @@
 package overreach
 
 import (
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/sluicedb/sluice/internal/shardwire"
 )
@@ -37,11 +37,14 @@ type claim struct {
 	Hashes  []int64
 }
 
+// looks matches what locks tables or sequences, and reads none of their rows: PostgreSQL's functions that describe them, and
+// a gateway's samples of types. A view of the catalogs may call those functions too.
+var looks = regexp.MustCompile(`pg_get_|pg_partition_|pg_sequence_| WHERE false`)
+
 func claimOf(s *shardwire.Statement) claim {
 	a := &s.Access
 	c := claim{Ways: map[way][]uint32{}, Targets: []uint32{}, Hashes: []int64{}}
-	// These lock tables or sequences, and read none of their rows: PostgreSQL's functions that print definitions, its views that call such, and a gateway's samples of types.
-	looksAtTables := a.Reads.Meets(shardwire.UnknownTables) || strings.Contains(s.SQL, "pg_get_") || strings.Contains(s.SQL, " WHERE false")
+	looksAtTables := a.Reads.Meets(shardwire.UnknownTables) || looks.MatchString(s.SQL)
 	if a.Proved() {
 		changed := a.Writes.With(a.Locks)
 		searched, targets := a.Reads.With(a.Locks).With(a.Refers), changed

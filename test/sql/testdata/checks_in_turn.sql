@@ -91,3 +91,18 @@ CREATE FUNCTION count_visit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE 
 CREATE CONSTRAINT TRIGGER count_visit AFTER INSERT ON cleanups INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_visit()
 lone: INSERT INTO logins VALUES (1, 'ada'); INSERT INTO cleanups VALUES (2)
 TABLE logins
+-- One write's cascade must not take a child from the check of a write that PostgreSQL runs first.
+CREATE TABLE goods (id int PRIMARY KEY, price int)
+CREATE TABLE baskets (id int PRIMARY KEY)
+CREATE TABLE basket_lines (basket int REFERENCES baskets ON DELETE CASCADE, good int REFERENCES goods)
+sluice: SELECT create_distributed_table('baskets', 'id'), create_distributed_table('basket_lines', 'basket')
+INSERT INTO goods SELECT generate_series(1, 9)
+INSERT INTO baskets SELECT generate_series(1, 9)
+INSERT INTO basket_lines SELECT g, g FROM generate_series(1, 9) g
+refused: WITH emptied AS (DELETE FROM baskets WHERE id = 1) DELETE FROM goods WHERE id = 1
+refused: WITH emptied AS (DELETE FROM baskets WHERE id = 2) UPDATE goods SET id = 20 WHERE id = 2
+WITH emptied AS (DELETE FROM baskets WHERE id = 3) UPDATE goods SET price = 20 WHERE id = 3
+WITH emptied AS (DELETE FROM baskets WHERE id = 4 RETURNING id) DELETE FROM goods WHERE id IN (TABLE emptied)
+WITH gone AS (DELETE FROM goods WHERE id = 5) DELETE FROM baskets WHERE id = 5
+error: WITH gone AS (DELETE FROM goods WHERE id = 6) DELETE FROM baskets WHERE id = 7
+SELECT * FROM basket_lines
