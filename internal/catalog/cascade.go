@@ -24,6 +24,13 @@ func (c *Catalog) Includes(write, change Change) bool {
 	return w.Fires()&change.Kinds&^Update != 0 || change.Kinds&Update != 0 && w.Sets(change.Columns)
 }
 
+// MayFreeValuesOf reports whether one write may free a value of a global key that another may take.
+func (c *Catalog) MayFreeValuesOf(freeing, taking Change) bool {
+	r := c.relationByOID[freeing.Table]
+	return r != nil && freeing.Kinds&(Update|Delete) != 0 && taking.Kinds&(Insert|Update) != 0 && c.Roots(freeing.Table).Meets(c.Roots(taking.Table)) &&
+		slices.ContainsFunc(c.Family(r), func(part *Relation) bool { return len(part.GlobalKeys) > 0 })
+}
+
 // CascadeTo returns the OIDs of the keys by whose actions a shard first gets from one write to another. It is nil if there are none.
 func (c *Catalog) CascadeTo(from, to Change) []uint32 {
 	if r := c.relationByOID[from.Table]; r != nil && from.Table != to.Table {

@@ -133,14 +133,14 @@ func (p *pair) weave(w *web, seen *tally) (n int) {
 	return n
 }
 
-// tookFreedValue reports whether PostgreSQL has failed only because one write of a WITH, or one row of a MERGE, came before the one that frees its value of u.
-// PostgreSQL promises no order there, and across shards the one that frees it goes first.
+// tookFreedValue reports whether PostgreSQL has failed only because one row of a MERGE came before the one that frees its unique value.
+// That is the known bug value-is-taken-before-it-is-freed.
 func (p *pair) tookFreedValue(s statement, got, want answer) bool {
-	if got.err != nil || want.err == nil || !strings.HasSuffix(want.err.ConstraintName, "_u_key") || !strings.HasPrefix(s.sql, "WITH") && !strings.HasPrefix(s.sql, "MERGE") {
+	if got.err != nil || want.err == nil || want.err.Code != "23505" || !strings.HasPrefix(s.sql, "MERGE") {
 		return false
 	}
-	value := strings.TrimSuffix(strings.TrimPrefix(want.err.Detail, "Key (u)="), " already exists.")
-	holders := statement{sql: fmt.Sprintf("SELECT id FROM %s WHERE u = %s", want.err.TableName, value)}
+	condition := strings.TrimSuffix(strings.TrimPrefix(want.err.Detail, "Key "), " already exists.")
+	holders := statement{sql: fmt.Sprintf("SELECT id, u FROM %s WHERE %s", want.err.TableName, condition)}
 	before, after := p.run(p.plain, holders).rows, p.run(p.sluice, holders).rows
 	return len(before) == 1 && len(after) == 1 && before[0] != after[0]
 }

@@ -39,7 +39,8 @@ func TestOrdersThatGeneratedWebsHaveFound(t *testing.T) {
 		CREATE TRIGGER log BEFORE UPDATE ON letters EXECUTE FUNCTION log()`)
 	s.Run("INSERT INTO users VALUES (%d, 'a'), (%d, 'b')", near, far)
 
-	_, err := s.Try("WITH freed AS (UPDATE users SET name = 'c' WHERE id = %d) UPDATE users SET name = 'a' WHERE id = %d", near, far)
+	_, err := s.Try(`BEGIN; MERGE INTO users USING (VALUES (-1, 'a'), (%d, 'c')) s (n, new) ON id = n WHEN MATCHED THEN UPDATE SET name = new
+		WHEN NOT MATCHED THEN INSERT VALUES (%d, new); ROLLBACK`, near, s.Int("SELECT max(g) FROM generate_series(1, 1000) g WHERE sluice.shard_of(g) = 1"))
 	testcluster.KnownBug(t, "value-is-taken-before-it-is-freed", err == nil)
 
 	s.Run("INSERT INTO posts VALUES (%d, %[1]d); DELETE FROM users WHERE id = %[1]d", near)

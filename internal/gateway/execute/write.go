@@ -38,6 +38,9 @@ func (w write) runStep(e *execution, step *physical.Step) error {
 	if err := e.checkDateStyle(step); err != nil {
 		return err
 	}
+	if err := w.claimEarlierValues(e, step); err != nil {
+		return err
+	}
 	gathered := new(table)
 	parts, err := e.addStep(step, nil)
 	if err == nil {
@@ -45,6 +48,17 @@ func (w write) runStep(e *execution, step *physical.Step) error {
 		gathered.counted = parts.count
 	}
 	return e.keep(step, gathered, err)
+}
+
+// claimEarlierValues makes the entries for earlier steps' rows, if this one may free values of theirs. All at once, the freeing would come first.
+func (w write) claimEarlierValues(e *execution, step *physical.Step) error {
+	r := e.run
+	if !slices.ContainsFunc(w.Steps[:e.exchanges.at], func(s *physical.Step) bool { return r.env.Catalog.MayFreeValuesOf(step.Target, s.Target) }) {
+		return nil
+	}
+	r.keyWrites.midway = true
+	defer func() { r.keyWrites.midway = false }()
+	return e.exchanges.takeNotes(true)
 }
 
 // Each step is planned by itself. ANALYZE then runs them together.
