@@ -145,7 +145,7 @@ func Prepare(options Options) (*Cluster, error) {
 	if c.Cluster, err = local.Create(c.Dir, spec); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.Dir))
 	}
-	c.Program, c.Env = program, []string{"SLUICE_CRASH_DIR=" + c.crashDir(), "GORACE=log_path=" + c.raceLog()}
+	c.Program, c.Env = program, []string{"SLUICE_CRASH_DIR=" + c.crashDir(), "GORACE=log_path=" + c.raceLog(), auditSwitch()}
 
 	// The janitor's input ends when this process does, however it dies.
 	c.janitor = exec.Command("sh", "-c", `read -r _; exec "$0" down --dir "$1"`, program, c.Dir)

@@ -397,9 +397,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Skip("needs PostgreSQL 17 or later in SLUICE_PG_BIN")
 			}
 			program := buildOver(t, bug.overlay(t))
-			if bug.name != narrowClaim { // the audit would keep some from the checks that they are planted for
-				t.Setenv(overreach.Switch, "off")
-			}
+			// The audit would keep some other bugs from the checks that they are planted for.
+			t.Setenv(overreach.Switch, map[bool]string{true: "on", false: "off"}[bug.name == narrowClaim])
 			testcluster.Lengthen(t, func(factor int) error {
 				flags := duration.ReplaceAllStringFunc(bug.flags, func(given string) string {
 					d, _ := time.ParseDuration(given)
