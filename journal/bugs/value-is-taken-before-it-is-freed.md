@@ -24,4 +24,8 @@ Two or three round trips, for such statements alone.
 
 ## What is left
 
-The rows of one `MERGE` have no such order, since the gateway does not know in which one PostgreSQL's join would give them. That is the known issue `value-is-taken-before-it-is-freed`. Refusing would take every `MERGE` that both inserts and updates or deletes under a global key, to spare an error that PostgreSQL gives for only some plans.
+A main `INSERT` that uses nothing of its `WITH` runs after it in plain steps, where PostgreSQL runs it first. Planning it as one write would give the error, but would bring that plan's refusals to `WITH old AS (DELETE ...) INSERT ...`, which is a common way to replace rows under other keys. A statement that also moves rows to other shards keeps its notes until the end: the first form of this fix refused one.
+
+The rows of one `MERGE` have no such order, since the gateway does not know in which one PostgreSQL's join would give them. Refusing would take every `MERGE` that both inserts and updates or deletes under a global key, to spare an error that PostgreSQL gives for only some plans.
+
+These are the known issue `value-is-taken-before-it-is-freed`.

@@ -53,7 +53,8 @@ func (w write) runStep(e *execution, step *physical.Step) error {
 // claimEarlierValues makes the entries for earlier steps' rows, if this one may free values of theirs. All at once, the freeing would come first.
 func (w write) claimEarlierValues(e *execution, step *physical.Step) error {
 	r := e.run
-	if !slices.ContainsFunc(w.Steps[:e.exchanges.at], func(s *physical.Step) bool { return r.env.Catalog.MayFreeValuesOf(step.Target, s.Target) }) {
+	takes := func(s *physical.Step) bool { return r.env.Catalog.MayFreeValuesOf(step.Target, s.Target) }
+	if r.keyWrites.relocating || !slices.ContainsFunc(w.Steps[:e.exchanges.at], takes) { // rows that move have their notes taken at the end
 		return nil
 	}
 	r.keyWrites.midway = true

@@ -6,8 +6,7 @@ sluice: SELECT create_distributed_table('t', 'k'), create_distributed_table('not
 INSERT INTO t SELECT g, g, 'n' || g FROM generate_series(1, 9) g
 error: WITH new AS (INSERT INTO t VALUES (2, 1, 'x') RETURNING id) DELETE FROM t WHERE id = ANY (ARRAY(TABLE new))
 error: WITH new AS (INSERT INTO t VALUES (5, 1, 'x') RETURNING id) DELETE FROM t WHERE id = ANY (ARRAY(TABLE new))
-error: WITH old AS (DELETE FROM t WHERE id = 1) INSERT INTO t VALUES (2, 1, 'x')
-error: WITH old AS (UPDATE t SET current = false WHERE name = 'n1') INSERT INTO t VALUES (2, 20, 'n1')
+error: WITH new AS (INSERT INTO t VALUES (2, 20, 'n1') RETURNING name) UPDATE t SET current = false WHERE name = ANY (ARRAY(TABLE new))
 error: WITH old AS (UPDATE t SET name = 'x' WHERE k = 1) UPDATE t SET name = 'n1' WHERE k = 2
 -- In the other order it can.
 WITH old AS (DELETE FROM t WHERE id = 1 RETURNING id) INSERT INTO t SELECT 2, id, 'x' FROM old
