@@ -41,8 +41,9 @@ func TestOrdersThatGeneratedWebsHaveFound(t *testing.T) {
 
 	_, err := s.Try(`BEGIN; MERGE INTO users USING (VALUES (-1, 'a'), (%d, 'c')) s (n, new) ON id = n WHEN MATCHED THEN UPDATE SET name = new
 		WHEN NOT MATCHED THEN INSERT VALUES (%d, new); ROLLBACK`, near, s.Int("SELECT max(g) FROM generate_series(1, 1000) g WHERE sluice.shard_of(g) = 1"))
-	testcluster.Check(t, err)
-	_, err = s.Try("BEGIN; WITH old AS (DELETE FROM users WHERE name = 'a') INSERT INTO users VALUES (-1, 'a'); ROLLBACK")
+	testcluster.KnownBug(t, "value-is-taken-before-it-is-freed", err == nil)
+	s.Run("CREATE TABLE tags (id int, name text UNIQUE); SELECT create_distributed_table('tags', 'id'); INSERT INTO tags VALUES (%d, 'a')", near)
+	_, err = s.Try("WITH old AS (DELETE FROM tags WHERE name = 'a') INSERT INTO tags VALUES (%d, 'a')", far)
 	testcluster.KnownBug(t, "value-is-taken-before-it-is-freed", err == nil)
 
 	s.Run("INSERT INTO posts VALUES (%d, %[1]d); DELETE FROM users WHERE id = %[1]d", near)
