@@ -28,7 +28,7 @@ It does not see keys that are only read, DDL, or a statement that fails. It comp
 | | **New locks, and counts where there is a figure from before** | Chosen. |
 | Verdict | In the node | The commit is in the same pipeline, so it would need a round trip that users lack. |
 | | **In the backend** | Chosen. The node logs it too, since a retry or a handler can swallow the error. The first one that was found was swallowed. |
-| How often | Every statement | A keyed write would take three times the processor time, and no read would count as quick enough for a lane. |
+| How often | Every statement | A keyed write would take several times the processor time, and no read would count as quick enough for a lane. |
 | | **A text's first 16 runs, a read's first one, and then one in 61** | Chosen. An audited run teaches the lanes nothing. |
 
 A claim holds for one version of the schema. A statement that DDL has overtaken is restarted anyway, so the verdict is dropped if that version is not the latest.
@@ -45,7 +45,12 @@ With it on, on a saturated machine, in processor time of all nodes (one run each
 | A read by key, repeated | 0.46 ms | 0.51 ms |
 | An update with a new text, in 100 rows a shard | 3.6 ms | 11.3 ms |
 | A read with a new text | 4.7 ms | 5.3 ms |
-GATECOST
+
+The gate's tests of 18 packages took 9,064 CPU-seconds with it, where their recorded weights add up to 9,056. Single packages differed by a third or more either way, so that shows only that the cost is small. The densest, `test/differential`, took 476 and 619 with it and 450 without, as the machine's load varied. No whole gate was timed both ways.
+
+## Where it is on
+
+It is on in `sluice verify`, and in the packages whose gate tests have passed with it. `test/testcluster/audit.go` lists the rest, of which only `test/failover` was tried: no claim was too narrow, and one election went to another member than its test wanted. The deep tier has not been run with it, and turns it off.
 
 ## What it found
 
@@ -55,4 +60,4 @@ GATECOST
 
 Each was turned into a wrong answer before it was fixed. The first two came from existing scripts. One narrow claim is left: a subquery with `FOR UPDATE` that a join confines to several keys may lock other rows of those shards, if PostgreSQL's plan does not pass the condition on. This is from reading. No answer can rest on such a lock, since another plan would not take it.
 
-`TestAStatementFailsIfItUsesMoreThanItClaimed` makes 11 claims too narrow by changing a trigger's body behind the gateway, and wants each caught on both shards.
+`TestAStatementFailsIfItUsesMoreThanItClaimed` makes 11 claims too narrow by changing a trigger's body behind the gateway, and wants each caught on both shards. A bug planted in the gateway, which claims no key for an addition, fails `sluice verify` within its first 80 commits.

@@ -32,6 +32,18 @@ A plain insert also asks for its notes in its own batch. An update does not: a s
 
 The generated webs of keys, writes and statement triggers ran 10,960 statements on seeds 1 to 4, mostly on three shards. Half of them compare the tables' contents. None differed from PostgreSQL, and about 3% were refused. The goal was 100,000: a crowded machine ran about 15 a second, even with `-web-steps 300`.
 
+A later search on new seeds ran 111,645 statements, with 200 writes to a web, all on three shards: 28,000 in webs of keys, 18,141 of writes, 16,303 of statement triggers, and 49,201 in `TestWebsThatMove`, which also moves tables and runs twelve kinds of migration. Half of them again compare contents. Nine differed, and all but one of those were cut down to a few tables, or understood from their text:
+
+| Times | Difference | Now |
+| --- | --- | --- |
+| 2 | A write in `WITH` took a unique value that a later one freed | [Fixed](bugs/value-is-taken-before-it-is-freed.md) where the writes run as one |
+| 2 | A row of a `MERGE` did so | Open, as `value-is-taken-before-it-is-freed`. `TestWebsThatMove` passes over it. |
+| 1 | One write's cascade took a child from another's check | [Refused](bugs/cascade-overtakes-another-writes-check.md) |
+| 1 | A cascade within a shard deleted a child that an older key across shards would first have updated, so no `UPDATE` trigger fired | Open, as `cascade-skips-update-trigger` |
+| 3 | A `BEFORE` statement trigger of a table that actions changed fired once more, or once less. The latter did not repeat from the tables' contents alone. | Open, as `each-action-fires-statement-trigger` |
+
+The last two need the one queue. No fix was built for them, and a refusal would stop the deletion of any user whose audited rows refer to it twice. No difference came from a move or a migration. Only 4,000 of the statements ran after the fixes.
+
 One refusal gives the wrong reason. An upsert on a global key, fed by a write in `WITH` that changes a key, was told that a trigger had misplaced its row. Its cause was not sought.
 
 ## What is not done

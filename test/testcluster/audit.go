@@ -10,7 +10,7 @@ import (
 )
 
 // unaudited are the packages whose clusters check no claims, since their tests have yet to pass with that.
-var unaudited = []string{"age", "backup", "bench", "cli", "damage", "failover", "incremental", "large", "load", "meta", "upgrade"}
+var unaudited = []string{"age", "backup", "bench", "damage", "failover", "incremental", "large", "load", "meta", "upgrade"}
 
 // testedDir is the package's, in which a test begins.
 var testedDir, _ = os.Getwd()
