@@ -139,6 +139,8 @@ func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 		}
 		c.Run("DROP TRIGGER cry ON criers")
 	}
+	c.Run("TRUNCATE criers; INSERT INTO criers VALUES (5), (4), (3), (2), (1), (6) RETURNING pg_notify('cries', k::text)")
+	listener.hears("5 4 3 2 1 6")
 	c.RunEach("TRUNCATE criers", `CREATE FUNCTION sift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM pg_notify('cries', 'before' || NEW.k); RETURN CASE WHEN mod(NEW.k, 2) = 0 THEN NEW END; END $$`,
 		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",

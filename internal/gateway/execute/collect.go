@@ -128,7 +128,7 @@ func (c *collector) makeRoom(size int) error {
 // maySpill reports whether the later steps can take the rows from a spool. Those of VALUES are no more than the client has sent.
 func (c *collector) maySpill() bool {
 	deal := dealOf(c.after(c.step), len(c.tables))
-	return c.step.Elements != nil && c.values == nil && (deal == nil || deal.Upsert == nil && !deal.Draws)
+	return c.step.Elements != nil && c.values == nil && (deal == nil || deal.Upsert == nil && !deal.Draws && !deal.InRuns)
 }
 
 // dealOf returns the Deal of a step's rows among later steps, or nil.

@@ -34,12 +34,32 @@ func (d dealt) add(e *execution, step *physical.Step, results pgwire.Formats) (*
 		results = withTextColumn(results)
 	}
 	if rows.spilled != nil && e.prefix == "" {
-		parts.laterOwners = rows.spilled.owners
-		if parts.owners, err = parts.laterOwners.next(); err != nil {
+		if err := e.followSpilled(parts, rows.spilled.owners); err != nil {
 			return nil, err
 		}
 	}
 	return parts, e.addShares(parts, step, results, map[int][]table{d.Step: rows.divide(owners, e.run.env.Catalog.Shards)}, targets)
+}
+
+// ownerSize is about what a row's place takes in memory while its triggers are kept in order.
+const ownerSize = 8
+
+// followSpilled tells parts the shards of rows that have spilled: a piece at a time, or all at once if their triggers have an order.
+func (e *execution) followSpilled(parts *partSet, spilled *owners) (err error) {
+	parts.laterOwners = spilled
+	if parts.owners, err = spilled.next(); err != nil || !e.query.Calls || !e.run.ordersRows() {
+		return err
+	}
+	for more := parts.owners; len(more) > 0; parts.owners = append(parts.owners, more...) {
+		if err := e.run.reserve(ownerSize * len(more)); err != nil {
+			return err
+		}
+		if more, err = spilled.next(); err != nil {
+			return err
+		}
+	}
+	e.run.owners = parts.owners
+	return nil
 }
 
 // owners is deal for the gathered rows. Those that have spilled keep their own list of owners.

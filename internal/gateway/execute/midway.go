@@ -147,15 +147,19 @@ func (r *Run) writesRows() bool {
 
 // rowOrder returns the shard of each row, unless the shards may as well fire their triggers one after another.
 func (r *Run) rowOrder() []int {
-	if len(r.jobs) == 0 {
-		return nil
-	}
-	cat, reached := r.env.Catalog, r.jobs[0].statement.Plan.Reached()
-	atHome := r.keyWrites != nil && r.keyWrites.misplaced == nil
-	if !cat.NotifiesRowByRow(reached) && (!cat.CallsRowByRow(reached) || atHome && !cat.CallsAtHome(reached)) {
+	if !r.ordersRows() {
 		return nil
 	}
 	return r.owners
+}
+
+func (r *Run) ordersRows() bool {
+	if len(r.jobs) == 0 {
+		return false
+	}
+	cat, reached := r.env.Catalog, r.jobs[0].statement.Plan.Reached()
+	atHome := r.keyWrites != nil && r.keyWrites.misplaced == nil
+	return cat.NotifiesRowByRow(reached) || cat.CallsRowByRow(reached) && (!atHome || cat.CallsAtHome(reached))
 }
 
 func (r *Run) callsSteadily() bool {

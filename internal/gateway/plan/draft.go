@@ -103,7 +103,7 @@ func (d *draft) end(f fragment, fold *physical.Fold) *physical.Program {
 	case insert.inPieces && last.Blind && streams(p.Stages[len(p.Stages)-1], d.steps[insert.deal.Step]):
 		p.Stages, p.Ending = p.Stages[:len(p.Stages)-1], &physical.Pour{Source: d.steps[insert.deal.Step], Insert: last}
 	case insert.inRuns && f.output.Encode == nil:
-		p.Ending = &physical.InsertRuns{Insert: last, Deal: insert.deal}
+		p.Ending, insert.deal.InRuns = &physical.InsertRuns{Insert: last, Deal: insert.deal}, true
 	default:
 		p.Ending = &physical.Return{Step: last, Output: f.output}
 	}

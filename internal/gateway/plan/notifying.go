@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/sluicedb/sluice/internal/catalog"
 	"github.com/sluicedb/sluice/internal/gateway/plan/scope"
 )
@@ -16,8 +18,13 @@ func (a *analysis) orderNotifications(reached []uint32) (posts bool) {
 	return !a.traits(a.node).effects.Notifies && a.catalog.PostsNotifications(reached)
 }
 
-// dealsRows reports whether a query is an INSERT whose rows may go to several shards.
+// notifiesInRuns reports whether an INSERT of VALUES notifies in RETURNING, and can be run for one shard's rows after another's.
+func (a *analysis) notifiesInRuns(q *scope.Query) bool {
+	insert := q.Write.GetInsertStmt()
+	return dealsRows(q) && valuesOf(insert) != nil && a.traits(pg.MakeListNode(insert.ReturningList)).effects.Notifies && a.insertsInRuns(q.Target.Relation, insert)
+}
+
+// dealsRows reports whether a query is an INSERT whose rows have an order, and may go to several shards.
 func dealsRows(q *scope.Query) bool {
-	source := q.Write.GetInsertStmt().GetSelectStmt().GetSelectStmt()
-	return source != nil && len(source.ValuesLists) != 1 && q.Target.Kind() == catalog.Distributed
+	return hasOrder(q) && q.Target.Kind() == catalog.Distributed
 }

@@ -127,7 +127,7 @@ func (b *builder) feedsOwnWrite(bound *scope.Statement, q *scope.Query) bool {
 func (a *analysis) needsRowOrder(q *scope.Query) bool {
 	rows := q.Write.GetInsertStmt().GetSelectStmt()
 	t := a.traits(rows)
-	return t.userCode && (t.shows() || t.effects.Draws || a.seesOwnRows(q.Target.Relation, rows)) || a.callsAfterDealing(q)
+	return t.userCode && (t.shows() || t.effects.Draws || a.seesOwnRows(q.Target.Relation, rows)) || a.callsAfterDealing(q) || a.notifiesInRuns(q)
 }
 
 var errCallsOutOfOrder = sqlerr.Unsupported("Insert one row at a time, or call the function in a trigger.",

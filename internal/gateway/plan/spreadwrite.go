@@ -170,7 +170,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 		return fragment{}, errCallsOutOfOrder
 	}
 	var err error
-	ofValues := valuesOf(insert) != nil
+	ofValues, notifies := valuesOf(insert) != nil, b.notifiesInRuns(q)
 	if ofValues {
 		columns = inEvaluationOrder(q.Target.Relation, valuesOf(insert), columns)
 		columns, err = b.typeValues(insert, columns)
@@ -196,7 +196,7 @@ func (b *builder) insertGathered(bound *scope.Statement) (fragment, error) {
 	b.targets = append(b.targets, r.QualifiedName())
 	f, err := b.insertInput(r, insert, columns, in)
 	if deal := f.insert.deal; deal != nil {
-		f.insert.ofValues = ofValues
+		f.insert.ofValues, f.insert.inRuns = ofValues, notifies
 		if b.shardsNumber(r) {
 			deal.Draws, f.insert.inRuns, f.insert.inPieces = true, b.insertsInRuns(r, insert), false
 		}
@@ -260,13 +260,13 @@ func (b *builder) gatherRows(rows *pg.SelectStmt) (input, error) {
 }
 
 // insertsInRuns reports whether a statement for each run of rows does what the whole INSERT would.
-func (b *builder) insertsInRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
-	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !b.noticesRuns(r, insert)
+func (a *analysis) insertsInRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
+	return insert.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE && !a.noticesRuns(r, insert)
 }
 
 // noticesRuns reports whether anything in an INSERT waits for its last row, or could tell that its first rows were another statement's.
 func (a *analysis) noticesRuns(r *catalog.Relation, insert *pg.InsertStmt) bool {
-	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || a.userFunctions(n) != nil }
+	reads := func(n *pg.Node) bool { return n.GetSubLink() != nil || len(a.userFunctions(n)) > 0 }
 	return a.awaitsLastRow(r) || r.RowSecurity && len(r.Reads)+len(r.Calls) > 0 ||
 		slices.ContainsFunc(insert.ReturningList, func(item *pg.Node) bool { return tree.Any(item, reads) })
 }

@@ -148,6 +148,16 @@ TABLE entered
 COMMIT
 TABLE entered
 TRUNCATE entries, journal
+-- So do those of rows that have been gathered on disk, and their immediate triggers.
+CREATE TABLE letters (k int, body text)
+sluice: SELECT create_distributed_table('letters', 'k')
+CREATE CONSTRAINT TRIGGER late AFTER INSERT ON letters INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION enter()
+CREATE TRIGGER prompt AFTER INSERT ON letters FOR EACH ROW EXECUTE FUNCTION enter()
+sluice: SET sluice.gather_memory = '64kB'
+ordered: INSERT INTO letters SELECT g, repeat('x', 20000) FROM generate_series(1, 12) g RETURNING k
+sluice: RESET sluice.gather_memory
+TABLE entered
+TRUNCATE journal
 -- What an immediate trigger defers comes after all of them.
 CREATE TABLE echoes (k int)
 sluice: SELECT create_distributed_table('echoes', 'k')

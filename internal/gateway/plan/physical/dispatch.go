@@ -61,6 +61,8 @@ type Deal struct {
 	AndRoute bool
 	// Upsert, if set, sends a row to the shard of the one that it conflicts with in a global key.
 	Upsert *Upsert `json:",omitempty"`
+	// InRuns says that an InsertRuns divides the rows, which must so stay in memory.
+	InRuns bool `json:"-"`
 }
 
 // Upsert describes ON CONFLICT on global keys.

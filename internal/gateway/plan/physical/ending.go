@@ -34,7 +34,7 @@ type Pour struct {
 	Source, Insert *Step
 }
 
-// InsertRuns is an INSERT whose rows the shards must number in their order. It
+// InsertRuns is an INSERT whose rows the shards must number, or notify for, in their order. It
 // takes a statement for each run of consecutive rows that have one shard.
 // With an Upsert, which may skip rows, a run ends only before a row that repeats a value of it.
 type InsertRuns struct {
