@@ -21,8 +21,11 @@ func (c *Catalog) pacedCalls(f *Function) map[int]routine.Want {
 			paced[i] = routine.WantHandedOn
 		case s.Opens && c.seesQueryRun(f, s, sites):
 			paced[i] = routine.WantCursor
+		case isResult && c.onlyDraws(f, s):
+			paced[i] = routine.WantEach
 		case !s.Leaves && s.Body == 0 || !c.seesQueryRun(f, s, sites[i-s.Body:i]):
-			if s.Code.LocksRows && (s.Opens && f.whole.Fetches() || s.Loops && (s.Leaves || c.rewritesRows(f, s, sites[i-s.Body:i]))) {
+			fetches, body := s.Opens && f.whole.Fetches(), sites[i-s.Body:i]
+			if s.Code.LocksRows && (fetches || s.Loops && (s.Leaves || c.rewritesRows(f, s, body))) || (fetches || s.Loops) && c.seesDraws(f, s, body) {
 				paced[i] = routine.WantLocks
 			}
 		case isResult:
@@ -76,6 +79,20 @@ func (c *Catalog) seesFetching(f *Function, query *routine.Site, body []routine.
 	return c.seesQueryRun(f, query, body) || query.Code.LocksRows && (query.Leaves || c.rewritesRows(f, query, body)) || c.usage(query.Code, f, nil).Draws
 }
 
+// seesDraws reports whether a cursor or loop could tell when its query draws from a sequence.
+func (c *Catalog) seesDraws(f *Function, query *routine.Site, body []routine.Site) bool {
+	return c.usage(query.Code, f, nil).Draws && (query.Opens || query.Leaves || slices.ContainsFunc(body, func(s routine.Site) bool {
+		u := c.usage(s.Code, f, nil)
+		return u.Draws || u.Recalls
+	}))
+}
+
+// onlyDraws reports whether a query draws, and runs no function for which it could be refused.
+func (c *Catalog) onlyDraws(f *Function, query *routine.Site) bool {
+	u := c.usage(query.Code, f, nil)
+	return u.Draws && !u.Code
+}
+
 // rewritesRows reports whether a loop's body may write a table of its query. A locking query skips the rows that have been written since it began.
 func (c *Catalog) rewritesRows(f *Function, query *routine.Site, body []routine.Site) bool {
 	read := c.Tables(c.withoutSequences(c.usage(query.Code, f, nil).Footprint), Reads)
@@ -90,12 +107,12 @@ func (c *Catalog) seesQueryRun(f *Function, query *routine.Site, between []routi
 	const writes = Writes | CallWrites
 	u := c.usage(query.Code, f, nil)
 	acts := u.AnyTable || u.Stores || c.Tables(c.withoutSequences(u.SetOff), writes) != ""
-	if (acts || u.Draws) && (query.Opens || query.Leaves) {
+	if acts && (query.Opens || query.Leaves) {
 		return true
 	}
 	for _, site := range between {
 		other := c.usage(site.Code, f, nil)
-		if u.Draws && (other.Draws || other.Recalls) || other.AnyTable && (acts || c.UsesTables(u.SetOff)) || u.AnyTable && c.UsesTables(other.Footprint) {
+		if other.AnyTable && (acts || c.UsesTables(u.SetOff)) || u.AnyTable && c.UsesTables(other.Footprint) {
 			return true
 		}
 		for oid, touch := range u.SetOff {

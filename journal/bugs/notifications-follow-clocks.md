@@ -12,6 +12,10 @@
 
 **The rows of one insert.** A row trigger that notifies now gets the cues of one that calls, and an insert of several rows runs as such a statement does. Taking turns at each row is right, but made 1,000 rows take 2.8 s in place of 58 ms. So `pg_notify` [posts](../posts.md) its arguments with its row's number, and the gateway sends them all in order at the end. Turns remain for a trigger that is deferrable, or that has a handler, which could take a notification back. 10 rows took 15 ms in place of 7, and 20,000 took 2.5 s in place of 0.5, on a machine at four times its capacity. An insert of one row only passes two more hidden triggers.
 
-**Still open.** A `COPY` that runs so is held in the gateway's memory whole, so a large load that works today would get 54000. `pg_notify` in `RETURNING` has no trigger that could count the rows.
+**`COPY`.** One that runs so is held in the gateway's memory, so a large load would have got 54000. It therefore runs as one `COPY` for each MiB, if nothing can tell that the first rows' `AFTER` triggers have fired early.
 
-**Tests.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements` and `TestAnInsertNotifiesInTheOrderOfItsRows` in `test/sql`. `TestACopyNotifiesFromSeveralShards` is expected to fail.
+**`RETURNING`** has no trigger that could count the rows. An insert of `VALUES` is run for one shard's run of rows after another, as for a role that may not be sent its serial numbers.
+
+**Still open.** A `COPY` whose triggers read its own table needs all rows written first, and so fits neither portions nor memory. An `INSERT ... SELECT` in runs cannot spill its rows, so a large one would get 54000.
+
+**Tests.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements`, `TestAnInsertNotifiesInTheOrderOfItsRows` and `TestACopyNotifiesInTheOrderOfItsRows` in `test/sql`. The end of the last is expected to fail.

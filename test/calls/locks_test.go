@@ -3,6 +3,8 @@ package calls
 import (
 	"fmt"
 	"testing"
+
+	"github.com/sluicedb/sluice/test/testcluster"
 )
 
 func TestCodeLocksOnlyTheRowsThatItFetches(t *testing.T) {
@@ -137,4 +139,25 @@ func TestACursorOnAViewNeedsTheRightToIt(t *testing.T) {
 	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; GRANT ALL ON accounts TO %s; GRANT SELECT ON open_accounts TO %[1]s;
 		CREATE FUNCTION first(OUT x int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM open_accounts FOR UPDATE; BEGIN OPEN c; FETCH c INTO x; END $$`, role)
 	clerk.Fails("42501", "SELECT first()")
+}
+
+// PostgreSQL would have the rewrite wait for the cursor.
+func TestACursorLosesNoRowToARewriteOfItsTable(t *testing.T) {
+	s, holder, other := openBank(t, cluster), join(t, cluster, 1), join(t, cluster, 1)
+	s.Run(`CREATE TABLE keyless (id int); SELECT create_distributed_table('keyless', 'id'); INSERT INTO keyless SELECT generate_series(1, 40); DELETE FROM keyless WHERE id <= 20;
+		CREATE TABLE gate (id int PRIMARY KEY); INSERT INTO gate VALUES (1);
+		CREATE FUNCTION visits(OUT n int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM keyless FOR UPDATE; x int; BEGIN
+		n := 0; OPEN c; PERFORM FROM gate FOR UPDATE; LOOP FETCH c INTO x; EXIT WHEN NOT FOUND; n := n + 1; END LOOP; END $$`)
+	holder.Run("BEGIN; SELECT FROM gate FOR UPDATE")
+	id := s.ID()
+	visits := s.Start("SELECT visits()")
+	other.AwaitBlocked(id)
+	other.Run("SET lock_timeout = '1s'")
+	if _, err := other.Try("VACUUM FULL keyless"); err != nil && testcluster.SQLState(err) != "55P03" {
+		t.Error(err)
+	}
+	holder.Run("ROLLBACK")
+	if got, err := visits(); got != "20" || err != nil {
+		t.Errorf("got %q and %v", got, err)
+	}
 }

@@ -148,20 +148,37 @@ func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 	listener.hears("before1 before2 before3 before4 before5 before6 before7 before8 before9 " + cries(2, 8, 2))
 }
 
-func TestACopyNotifiesFromSeveralShards(t *testing.T) {
+func TestACopyNotifiesInTheOrderOfItsRows(t *testing.T) {
 	c, listener := connect(t), connect(t)
-	c.Run("%s; CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()", criers)
-	defer c.Run("DROP TABLE criers; DROP FUNCTION cry, try_to_cry")
+	c.Run(`%s; ALTER TABLE criers ADD n serial, ADD filling text; CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry();
+		CREATE FUNCTION count_and_cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_notify('cries', NEW.k || ':' || count(*)) FROM criers WHERE k = NEW.k; RETURN NEW; END $$`, criers)
+	defer c.Run("DROP TABLE criers; DROP FUNCTION cry, try_to_cry, count_and_cry")
 	listener.Run("LISTEN cries")
-	_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n2\n3\n4\n5\n6\n7\n8\n"), "COPY criers FROM STDIN")
-	testcluster.Check(t, err)
+	load := func(rows, width int, condition string) {
+		var input strings.Builder
+		for k := 1; k <= rows; k++ {
+			fmt.Fprintf(&input, "%d\t%s\n", k, strings.Repeat("x", width))
+		}
+		c.Run("TRUNCATE criers")
+		_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(input.String()), "COPY criers (k, filling) FROM STDIN"+condition)
+		testcluster.Check(t, err)
+	}
+	load(12, 1, " WHERE mod(k, 2) = 1")
+	listener.hears(cries(1, 12, 2))
+	load(70, 1<<20-100, "") // which is more than the gateway would hold
+	listener.hears(cries(1, 70, 1))
+	c.Want("70", "SELECT count(*) FROM criers WHERE n = k + (SELECT min(n) - 1 FROM criers)")
+
+	c.Run("CREATE OR REPLACE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION count_and_cry()")
+	load(8, 1, "")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	disordered := false
-	for payload := range strings.FieldsSeq(cries(1, 8, 1)) {
+	for k := 1; k <= 8; k++ {
 		n, err := listener.WaitForNotification(ctx)
 		testcluster.Check(t, err)
-		disordered = disordered || n.Payload != payload
+		disordered = disordered || n.Payload != fmt.Sprint(k, ":1")
 	}
 	testcluster.KnownBug(t, "notifications-follow-clocks", disordered)
 }

@@ -35,7 +35,7 @@ const (
 	WantLoop   Want = "loop"
 	WantCursor Want = "cursor"
 	WantEach   Want = "each"
-	// WantLocks is for code that could tell only by the rows' locks.
+	// WantLocks is for code that could tell only by the rows' locks, or by what they draw from sequences.
 	WantLocks Want = "locks"
 	// WantHandedOn is for a cursor that other code fetches from, perhaps with other rights.
 	WantHandedOn Want = "handed on"

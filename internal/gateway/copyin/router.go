@@ -75,6 +75,8 @@ type Config struct {
 	AllDraw   bool
 	Drawn     []int
 	Unordered error
+	// Portion, unless zero, is after how many bytes a round ends.
+	Portion int
 	// OneRound says that only those turns may end a round. That takes a Stage if any default may have to be computed.
 	OneRound bool
 	Stage    Stage
@@ -119,7 +121,9 @@ type Router struct {
 	// drawing, unless nil, is the lane whose rows draw in this round.
 	drawing *lane
 	// unsent counts the bytes in all lanes while no round is open.
-	unsent       int
+	unsent int
+	// inRound counts those of the present round.
+	inRound      int
 	open, copied bool
 }
 
@@ -383,6 +387,9 @@ func (r *Router) send(hash uint64, data, original []byte, found row, line int64)
 	if l.data = append(l.data, data...); r.config.Routed != nil {
 		r.config.Routed(shard)
 	}
+	if r.inRound += len(data); r.config.Portion > 0 && r.inRound >= r.config.Portion {
+		return r.endRound()
+	}
 	if !r.open {
 		if r.unsent += len(data); r.unsent < smallInput {
 			return nil
@@ -446,6 +453,6 @@ func (r *Router) endRound() error {
 		}
 		r.lanes[i].started = false
 	}
-	r.open, r.drawing = false, nil
+	r.open, r.drawing, r.inRound = false, nil, 0
 	return r.target.Close()
 }

@@ -4,6 +4,9 @@ import "github.com/sluicedb/sluice/internal/gateway/txn"
 
 // A backend that waits in a call reads no input. So a COPY whose triggers may call is sent with all of its input at once.
 
+// copyPortion is how much input that is for a plan.CopyIn that is Portioned.
+const copyPortion = 1 << 20
+
 // keepInput adds data to that of a part.
 func (c *copyIn) keepInput(part int, data []byte) error {
 	n := c.run.parts[part].Nesting

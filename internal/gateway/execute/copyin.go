@@ -154,6 +154,9 @@ func (c *copyIn) planRouting(j *job) (err error) {
 	if c.plan.Calls {
 		config.Routed = func(shard int) { c.owners = append(c.owners, shard) }
 	}
+	if c.plan.Portioned {
+		config.Portion = copyPortion
+	}
 	fixed := c.fixedColumns()
 	c.planSight(&config, fixed)
 	if err := c.fixDefaults(&config, fixed); err != nil || len(c.defaulted)+len(config.Checked)+len(config.Fixed) == 0 {

@@ -51,7 +51,7 @@ func (c *calling) pace(env *Env, call *shardwire.Call, answer *calls.Answer, s S
 	}}, nil
 }
 
-var mayStopEarly = []routine.Want{routine.WantInto, routine.WantFirst, routine.WantLoop, routine.WantCursor, routine.WantEach}
+var mayStopEarly = []routine.Want{routine.WantInto, routine.WantFirst, routine.WantLoop, routine.WantCursor, routine.WantEach, routine.WantLocks}
 
 // postponed takes a query apart if it would run a function earlier than the code expects. It returns nil for any other.
 func postponed(want routine.Want, q *plan.Query) (p *plan.Postponed, err error) {

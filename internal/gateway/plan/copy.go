@@ -120,18 +120,22 @@ func (s source) copyIn(c *pg.CopyStmt) (Statement, error) {
 		return nil, sqlerr.Unsupported("Use INSERT.", "COPY cannot fire a trigger that changes a setting")
 	}
 	in.Relation, in.Effect, in.Sets, in.SetsConstraints = r.OID, a.effect, a.setsOnCopies, a.reach.SetsConstraints
-	in.Access, in.Reached, in.Compared = a.copyAccess(r), a.reached(nil), a.compareCopy(r, in.Freezes)
+	seen, mode := a.noteSeeing(in, r, c.WhereClause), copyOption(c, "on_error")
+	in.Reached, in.InTurns = a.reached(nil), !s.awaitsLastRow(r) && !seen.meets(reached.changed)
+	skipsBadRows := mode != nil && !strings.EqualFold(optionText(mode), "stop")
+	if in.posts = a.catalog.Posts(a.reach.Effects, a.reach.footprint); !skipsBadRows {
+		a.orderCopysNotifications(in, r, c.WhereClause)
+	}
+	in.Access, in.Compared = a.copyAccess(r), a.compareCopy(r, in.Freezes)
 	in.Access.Care |= shardwire.If(in.keepsKeys(), shardwire.Sifted)
-	in.ChangesGlobalKeys, in.Calls, in.posts = a.leavesChecks(), a.reach.Calls, a.catalog.Posts(a.reach.Effects, a.reach.footprint)
+	in.ChangesGlobalKeys, in.Calls = a.leavesChecks(), a.reach.Calls
 	if in.Calls && c.WhereClause != nil {
 		in.Counted = s.countingRows()
 	}
-	if mode := copyOption(c, "on_error"); mode != nil && !strings.EqualFold(optionText(mode), "stop") && r.Kind == catalog.Distributed && s.catalog.Shards > 1 && a.catalog.CallsRowByRow(in.Reached) {
+	if skipsBadRows && r.Kind == catalog.Distributed && s.catalog.Shards > 1 && a.catalog.CallsRowByRow(in.Reached) {
 		return nil, sqlerr.Unsupported("Load a table without triggers, and insert its rows from there.",
 			"across shards, the triggers of %s would lose the order of their rows once COPY has skipped one", r.Name)
 	}
-	seen := a.noteSeeing(in, r, c.WhereClause)
-	in.InTurns = !s.awaitsLastRow(r) && !seen.meets(reached.changed)
 	if limit := copyOption(c, "reject_limit"); limit != nil {
 		verbosity := copyOption(c, "log_verbosity")
 		in.Drops, in.Silent = c.WhereClause != nil || !in.Access.NoCode(), verbosity != nil && strings.EqualFold(optionText(verbosity), "silent")

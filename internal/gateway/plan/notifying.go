@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,6 +17,30 @@ func (a *analysis) orderNotifications(reached []uint32) (posts bool) {
 	}
 	a.reach.Calls = true
 	return !a.traits(a.node).effects.Notifies && a.catalog.PostsNotifications(reached)
+}
+
+// orderCopysNotifications does the same for a COPY. The gateway holds the input of one that calls, so it must be able to run in portions.
+func (a *analysis) orderCopysNotifications(in *CopyIn, r *catalog.Relation, where *pg.Node) {
+	if a.reach.Calls || r.Kind != catalog.Distributed || a.catalog.Shards == 1 || !a.catalog.NotifiesRowByRow(in.Reached) ||
+		in.Sees || in.Seeing != nil || in.Freezes || !in.InTurns && a.noticesPortions(r, where) {
+		return
+	}
+	a.reach.Calls, in.InTurns, in.Portioned, in.posts = true, true, true, a.catalog.PostsNotifications(in.Reached)
+}
+
+// noticesPortions reports whether anything could tell if the AFTER triggers of some rows fired before later rows were written.
+func (a *analysis) noticesPortions(r *catalog.Relation, where *pg.Node) bool {
+	own := a.family(a.root(r).OID)
+	usesRows := func(expr *pg.Node) bool { return a.catalog.UsesTables(a.traits(expr).footprint) }
+	notices := func(t catalog.Trigger) bool {
+		f := a.catalog.FunctionByOID(t.Function)
+		if f == nil || !t.Row || f.AnyTable || t.Before && (f.Notifies || f.Notices || a.catalog.UsesTables(f.Footprint)) {
+			return true
+		}
+		return slices.ContainsFunc(slices.Collect(maps.Keys(f.Footprint)), func(oid uint32) bool { return own[oid] })
+	}
+	return a.awaitsLastRowFor(r, notices) || usesRows(where) || r.RowSecurity ||
+		slices.ContainsFunc(r.Columns, func(c catalog.Column) bool { return usesRows(a.defaultExpr(&c)) })
 }
 
 // notifiesInRuns reports whether an INSERT of VALUES notifies in RETURNING, and can be run for one shard's rows after another's.

@@ -273,9 +273,12 @@ func (a *analysis) noticesRuns(r *catalog.Relation, insert *pg.InsertStmt) bool 
 
 // awaitsLastRow reports whether a trigger or foreign key of r may go by all the rows that a statement inserts.
 func (s source) awaitsLastRow(r *catalog.Relation) bool {
-	waits := func(t catalog.Trigger) bool {
-		return t.On&(catalog.Insert|catalog.Update) != 0 && (!t.Row || !t.Before)
-	}
+	return s.awaitsLastRowFor(r, func(t catalog.Trigger) bool { return !t.Row || !t.Before })
+}
+
+// awaitsLastRowFor counts only the triggers that pass a test.
+func (s source) awaitsLastRowFor(r *catalog.Relation, test func(catalog.Trigger) bool) bool {
+	waits := func(t catalog.Trigger) bool { return t.On&(catalog.Insert|catalog.Update) != 0 && test(t) }
 	// Other partitions than its own and those above it get no rows.
 	line := s.family(r.OID)
 	for above := s.catalog.RelationByOID(r.OID); above != nil; above = s.catalog.RelationByOID(above.Parent) {

@@ -132,4 +132,7 @@ SELECT all_tickets() LIMIT 3
 SELECT nextval('tickets')
 SELECT count(*) FROM first_rows('SELECT DISTINCT nextval(''tickets'') FROM jobs', 2)
 SELECT count(*) FROM first_rows('SELECT logged(id), nextval(''tickets'') AS n FROM jobs ORDER BY n', 2)
+CREATE FUNCTION sifted_tickets() RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+  FOR r IN SELECT id, nextval('tickets') FROM jobs WHERE id < log_size() + 1000 ORDER BY id LOOP RETURN r.id; END LOOP; END $$
+SELECT sifted_tickets()
 DROP SCHEMA calling_fetches CASCADE
