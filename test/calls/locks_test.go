@@ -2,6 +2,7 @@ package calls
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/sluicedb/sluice/test/testcluster"
@@ -116,20 +117,23 @@ func TestAnyCursorLocksOnlyTheRowsThatItFetches(t *testing.T) {
 // Its place leads to no row once the holder has committed, which must not pass for a row that the code has written.
 func TestACursorOnAViewMeetsARowThatAnotherHasChanged(t *testing.T) {
 	s, other := openBank(t, cluster), join(t, cluster, 1)
-	s.Run(`CREATE VIEW open_accounts AS TABLE accounts; CREATE FUNCTION sum_up(OUT n int) LANGUAGE plpgsql AS $$
-		DECLARE c CURSOR FOR SELECT * FROM open_accounts WHERE id < 4 ORDER BY id FOR UPDATE;
-		BEGIN n := 0; FOR r IN c LOOP n := n + r.balance; EXIT WHEN r.id = 3; END LOOP; END $$`)
-	for _, begin := range []string{"", "BEGIN; ", "BEGIN ISOLATION LEVEL READ COMMITTED; "} {
-		s.Run("UPDATE accounts SET balance = 100")
-		other.Run("BEGIN; UPDATE accounts SET balance = 150 WHERE id = 1")
-		id := s.ID()
-		sum := s.Start("%sSELECT sum_up()", begin)
-		join(t, cluster, 0).AwaitBlocked(id)
-		other.Run("COMMIT")
-		if got, err := sum(); got != "450" || err != nil {
-			t.Errorf("%sgot %q and %v", begin, got, err)
+	s.Run(`CREATE TABLE plain AS TABLE accounts; CREATE VIEW open_accounts AS TABLE accounts; CREATE VIEW open_plain AS TABLE plain;
+		CREATE FUNCTION sum_up(name text, OUT n int) LANGUAGE plpgsql AS $$ DECLARE c refcursor; r record; BEGIN
+		n := 0; OPEN c FOR EXECUTE 'SELECT * FROM open_' || name || ' WHERE id < 4 ORDER BY id FOR UPDATE';
+		LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; n := n + r.balance; END LOOP; END $$`)
+	for _, table := range []string{"accounts", "plain"} {
+		for _, begin := range []string{"", "BEGIN; ", "BEGIN ISOLATION LEVEL READ COMMITTED; "} {
+			s.Run("UPDATE %s SET balance = 100", table)
+			other.Run("BEGIN; UPDATE %s SET balance = 150 WHERE id = 1", table)
+			id := s.ID()
+			sum := s.Start("%sSELECT sum_up('%s')", begin, table)
+			join(t, cluster, 0).AwaitBlocked(id)
+			other.Run("COMMIT")
+			if got, err := sum(); got != "450" || err != nil {
+				t.Errorf("%s%s gave %q and %v", begin, table, got, err)
+			}
+			s.Run("ROLLBACK")
 		}
-		s.Run("ROLLBACK")
 	}
 }
 
@@ -141,23 +145,30 @@ func TestACursorOnAViewNeedsTheRightToIt(t *testing.T) {
 	clerk.Fails("42501", "SELECT first()")
 }
 
-// PostgreSQL would have the rewrite wait for the cursor.
+// PostgreSQL has the rewrite wait for the cursor.
 func TestACursorLosesNoRowToARewriteOfItsTable(t *testing.T) {
 	s, holder, other := openBank(t, cluster), join(t, cluster, 1), join(t, cluster, 1)
-	s.Run(`CREATE TABLE keyless (id int); SELECT create_distributed_table('keyless', 'id'); INSERT INTO keyless SELECT generate_series(1, 40); DELETE FROM keyless WHERE id <= 20;
+	s.Run(`CREATE TABLE keyless (k int NOT NULL, id int); SELECT create_distributed_table('keyless', 'k'); CREATE INDEX backward ON keyless (id DESC);
 		CREATE TABLE gate (id int PRIMARY KEY); INSERT INTO gate VALUES (1);
-		CREATE FUNCTION visits(OUT n int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM keyless FOR UPDATE; x int; BEGIN
-		n := 0; OPEN c; PERFORM FROM gate FOR UPDATE; LOOP FETCH c INTO x; EXIT WHEN NOT FOUND; n := n + 1; END LOOP; END $$`)
-	holder.Run("BEGIN; SELECT FROM gate FOR UPDATE")
-	id := s.ID()
-	visits := s.Start("SELECT visits()")
-	other.AwaitBlocked(id)
-	other.Run("SET lock_timeout = '1s'")
-	if _, err := other.Try("VACUUM FULL keyless"); err != nil && testcluster.SQLState(err) != "55P03" {
-		t.Error(err)
-	}
-	holder.Run("ROLLBACK")
-	if got, err := visits(); got != "20" || err != nil {
-		t.Errorf("got %q and %v", got, err)
+		CREATE FUNCTION visits(key int, OUT n int) LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT id FROM keyless WHERE k = key FOR UPDATE; x int; BEGIN
+		n := 0; OPEN c; PERFORM FROM gate FOR UPDATE; LOOP FETCH c INTO x; EXIT WHEN NOT FOUND; n := n + x; END LOOP; END $$`)
+	other.Run("SET lock_timeout = '200ms'")
+	for shard := range 2 {
+		keys := strings.Split(s.Run("SELECT k FROM generate_series(1, 100) k WHERE sluice.shard_of(k) = %d LIMIT 2", shard), "; ")
+		s.Run("TRUNCATE keyless; INSERT INTO keyless SELECT CASE WHEN g <= 3 THEN %s ELSE %s END, g FROM generate_series(1, 6) g", keys[0], keys[1])
+		s.Want("6", "SELECT visits(%s)", keys[0]) // describing its query takes a lock too
+		s.Run("UPDATE gate SET id = 1; SELECT FROM keyless FOR UPDATE")
+		holder.Run("BEGIN; SELECT FROM gate FOR UPDATE")
+		id := s.ID()
+		visits := s.Start("SELECT visits(%s)", keys[0])
+		other.AwaitBlocked(id)
+		_, err := other.Try("CLUSTER keyless USING backward")
+		if err != nil && testcluster.SQLState(err) != "55P03" {
+			t.Error(err)
+		}
+		holder.Run("ROLLBACK")
+		if got, err := visits(); got != "6" || err != nil {
+			t.Errorf("on shard %d, got %q and %v", shard, got, err)
+		}
 	}
 }
