@@ -39,4 +39,6 @@ Only an event on the user's own table can stand between two of its rows' events.
 
 The run's batch alone gives a wrong order. PostgreSQL queues all of a statement's deferred events before its `AFTER` triggers run, and so before whatever those defer. A turn's number therefore has two parts: the batch in which the statement began, and that of the run.
 
-What is lost: the twin is pending even if the user's `WHEN` was false for every row, so `ALTER TABLE` in that transaction gets 55006. And what a `BEFORE` trigger defers on another shard now follows the statement's own events.
+At first the twin was pending even if the user's `WHEN` was false for every row, and a model testing it got 55006 from a migration that seeded a table and then altered it. Its condition now includes a copy of the user's stored tree.
+
+What is lost: a volatile condition is not copied, so that 55006 stays for it. And what a `BEFORE` trigger defers on another shard now follows the statement's own events.

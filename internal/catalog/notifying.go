@@ -15,12 +15,13 @@ func (c *Catalog) notifiesForRows(t Trigger) bool {
 	return f != nil && f.Notifies && t.Row && t.On&Insert != 0
 }
 
-// PostsNotifications reports whether these tables' triggers notify within their statement, and never take that back.
-func (c *Catalog) PostsNotifications(tables []uint32) bool {
-	return c.Temporary == nil && !c.anyTrigger(tables, func(t Trigger) bool {
-		f := c.functionByOID[t.Function]
-		return f != nil && f.Notifies && t.On&Insert != 0 && (t.Deferrable || f.Catches)
-	})
+// PostsNotifications reports whether a statement with these effects notifies within itself, and never takes that back. It reaches these tables.
+func (c *Catalog) PostsNotifications(e Effects, tables []uint32) bool {
+	mayUndo := func(f *Function) bool { return f.Catches && (f.Notifies || f.AnyTable) }
+	if e.AnyTable || (e.Catches || c.Hidden.Catches) && slices.ContainsFunc(c.functions, mayUndo) {
+		return false
+	}
+	return c.Temporary == nil && !c.anyTrigger(tables, func(t Trigger) bool { return t.Deferrable && c.notifiesForRows(t) })
 }
 
 // DefersNotifications reports whether any deferrable trigger notifies for new rows.

@@ -12,7 +12,9 @@
 
 **The rows of one insert.** A row trigger that notifies now gets the cues of one that calls, and an insert of several rows runs as such a statement does. Taking turns at each row is right, but made 1,000 rows take 2.8 s in place of 58 ms. So `pg_notify` [posts](../posts.md) its arguments with its row's number, and the gateway sends them all in order at the end. Turns remain for a trigger that is deferrable, or that has a handler, which could take a notification back. 10 rows took 15 ms in place of 7, and 20,000 took 2.5 s in place of 0.5, on a machine at four times its capacity. An insert of one row only passes two more hidden triggers.
 
-**`COPY`.** One that runs so is held in the gateway's memory, so a large load would have got 54000. It therefore runs as one `COPY` for each MiB, if nothing can tell that the first rows' `AFTER` triggers have fired early.
+At first only the handlers of insert triggers counted. A model testing that heard a notification which an upsert's update trigger had rolled back. Now any handler in the statement's reach does, if some function with a handler notifies.
+
+**`COPY`.** One that runs so is held in the gateway's memory, so a large load would have got 54000. It therefore runs as one `COPY` for each MiB, if nothing can tell that the first rows' `AFTER` triggers have fired early. 20,000 rows took 2.7 s in place of 0.8.
 
 **`RETURNING`** has no trigger that could count the rows. An insert of `VALUES` is run for one shard's run of rows after another, as for a role that may not be sent its serial numbers.
 

@@ -10,6 +10,8 @@
 
 Describing the statement with the bare name was the first idea. But then the usual case is the one that fails, and an error on a shard ends the transaction.
 
+**A regression,** which a model found before any release had it: `ANY (variable)` became the form of `ANY` that takes a subquery, and working functions got 42883. The subquery is now inside `COALESCE`. The question is also asked outside the transaction, unless that has changed the schema, and any other failure of it is ignored. So the name goes unchecked if shard 0 does not answer within a second.
+
 **Cost.** One description for each statement and list of types. A hundred such calls took 609 ms, against 592 before.
 
 **Test.** `test/sql/testdata/doubtful_names.sql`.

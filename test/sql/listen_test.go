@@ -141,6 +141,9 @@ func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 	}
 	c.Run("TRUNCATE criers; INSERT INTO criers VALUES (5), (4), (3), (2), (1), (6) RETURNING pg_notify('cries', k::text)")
 	listener.hears("5 4 3 2 1 6")
+	c.RunEach("CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()", "CREATE TRIGGER try AFTER UPDATE ON criers FOR EACH ROW EXECUTE FUNCTION try_to_cry()",
+		"ALTER TABLE criers ADD n int", "INSERT INTO criers SELECT generate_series(1, 9) ON CONFLICT (k) DO UPDATE SET n = 1", "DROP TRIGGER cry ON criers; DROP TRIGGER try ON criers")
+	listener.hears(cries(1, 9, 1))
 	c.RunEach("TRUNCATE criers", `CREATE FUNCTION sift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM pg_notify('cries', 'before' || NEW.k); RETURN CASE WHEN mod(NEW.k, 2) = 0 THEN NEW END; END $$`,
 		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",

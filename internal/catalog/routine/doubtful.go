@@ -42,20 +42,21 @@ func DoubtsOf(sql string) (d Doubts) {
 		if i < 0 {
 			i, d.names = len(d.names), append(d.names, string(name))
 		}
-		return fmt.Sprintf("(SELECT (%s).sluice_doubt%d FROM (SELECT %s AS sluice_doubt%[2]d) AS %[1]s)", sqltext.Quote(string(name)), i, parts[1])
+		// A bare subquery would change the meaning of ANY.
+		return fmt.Sprintf("(COALESCE((SELECT (%s).sluice_doubt%d FROM (SELECT %s AS sluice_doubt%[2]d) AS %[1]s)))", sqltext.Quote(string(name)), i, parts[1])
 	})
 	return d
 }
 
-// Explain turns the error of describing the Probe into PL/pgSQL's own.
-func (d Doubts) Explain(err error) error {
+// Ambiguity returns PL/pgSQL's error for that of describing the Probe, or nil if that is about something else.
+func (d Doubts) Ambiguity(err error) error {
 	field := doubtField.FindStringSubmatch(sqlerr.From(err).Message)
 	if field == nil {
-		return err
+		return nil
 	}
 	i, _ := strconv.Atoi(field[1])
 	if i >= len(d.names) {
-		return err
+		return nil
 	}
 	e := sqlerr.New("42702", `column reference "%s" is ambiguous`, d.names[i])
 	e.Detail = "It could refer to either a PL/pgSQL variable or a table column."

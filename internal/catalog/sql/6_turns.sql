@@ -64,26 +64,35 @@ BEGIN
 END $$;
 
 -- All turns that an insert queues on sluice.turns come before its first event. So where its shards take turns at writing, the first row
--- of each run queues one on its own table. That has a hidden trigger for each deferrable one of the user's, with this as its condition.
-CREATE FUNCTION pg_sluice.note_run(trigger oid, place tid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- of each run queues one on its own table. That has a hidden trigger for each deferrable one of the user's, whose condition is
+-- writes_in_turns, the user's own, and note_run. The first stands in for queue_turn, whose later turn would keep the shard's earlier runs waiting.
+CREATE FUNCTION pg_sluice.writes_in_turns() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   state CONSTANT bigint[] := pg_sluice.state();
+BEGIN
+  IF (state[10] > 0 AND state[13] = 0 AND sluice.backend_trigger_depth() = state[4] AND sluice.told(10) IS NOT NULL) IS NOT TRUE THEN
+    RETURN false;
+  ELSIF sluice.told(7) IS DISTINCT FROM sluice.backend_setting('sluice.last_turn', true) THEN
+    PERFORM pg_sluice.add_turn(pg_sluice.turn_of(sluice.told(10), '0'));
+    PERFORM set_config('sluice.last_turn', sluice.told(7), true);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE FUNCTION pg_sluice.note_run(trigger oid, place tid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
   batch CONSTANT text := sluice.told(7);
   -- The batch, and the triggers that have their turn in it.
   noted bigint[] := nullif(sluice.backend_setting('sluice.last_run', true), '');
 BEGIN
-  IF (state[10] > 0 AND state[13] = 0 AND sluice.backend_trigger_depth() = state[4] AND sluice.told(10) IS NOT NULL) IS NOT TRUE THEN
-    RETURN false;
-  ELSIF (noted[1] = batch::bigint) IS NOT TRUE THEN
+  IF (noted[1] = batch::bigint) IS NOT TRUE THEN
     noted := ARRAY[batch::bigint];
   END IF;
   IF trigger::bigint = ANY (noted[2:]) OR pg_sluice.is_amid_code() THEN
     RETURN false;
   END IF;
   INSERT INTO sluice.runs VALUES (trigger, place, pg_sluice.turn_of(sluice.told(10), batch));
-  -- This stands in for queue_turn, whose later turn would keep the shard's earlier runs waiting.
-  PERFORM pg_sluice.add_turn(pg_sluice.turn_of(sluice.told(10), '0'));
-  PERFORM set_config('sluice.last_turn', batch, true), set_config('sluice.last_run', (noted || trigger::bigint)::text, true);
+  PERFORM set_config('sluice.last_run', (noted || trigger::bigint)::text, true);
   RETURN true;
 END $$;
 
@@ -113,9 +122,14 @@ DECLARE
 BEGIN
   FOR own IN SELECT * FROM pg_sluice.lacking_run_triggers(target) LOOP
     name := ' Cue_sluice_RUN_' || own.oid;
-    EXECUTE format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (pg_sluice.note_run(%L, NEW.ctid)) EXECUTE FUNCTION pg_sluice.take_run(%3$L)', name, target, own.oid);
+    EXECUTE format('CREATE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW WHEN (pg_sluice.writes_in_turns() AND true AND pg_sluice.note_run(%L, NEW.ctid))
+      EXECUTE FUNCTION pg_sluice.take_run(%3$L)', name, target, own.oid);
     UPDATE pg_trigger SET (tgisinternal, tgconstraint, tgdeferrable, tginitdeferred) = (true, own.tgconstraint, true, own.tginitdeferred)
     WHERE tgrelid = target AND tgname = name RETURNING oid INTO made;
+    -- The user's condition takes the place of that constant, so that no event is pending where PostgreSQL has none. A volatile one must not run twice.
+    UPDATE pg_trigger SET tgqual = sluice.node_tree(replace(tgqual, substring(tgqual FROM '[{]CONST :consttype 16 [^}]*[}]'), own.tgqual)::cstring)
+    WHERE oid = made AND own.tgqual IS NOT NULL AND NOT EXISTS (
+      SELECT FROM regexp_matches(own.tgqual, ':(?:op)?funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile = 'v');
     INSERT INTO pg_depend VALUES ('pg_trigger'::regclass, made, 0, 'pg_trigger'::regclass, own.oid, 0, 'a');
   END LOOP;
 END $$;

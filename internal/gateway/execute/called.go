@@ -153,22 +153,6 @@ func (x *Executor) calledStatement(env *Env, call *shardwire.Call) (s Statement,
 	return s, q, nil
 }
 
-// checkNames fails if a variable in a call's statement has the name of a column that only the shards know. The answer stays with the probe's plan.
-func (x *Executor) checkNames(env *Env, s Statement) error {
-	doubts := routine.DoubtsOf(s.Plan.SQL)
-	if doubts.Probe == "" {
-		return nil
-	}
-	p, err := x.called.Plan(env.Context, env.Catalog, env.callersPath(), doubts.Probe)
-	if err != nil {
-		return env.Context.Err() // the planner may refuse a subquery where it takes a parameter
-	}
-	if _, err = x.shape(env, p, s.ParamTypes); err != nil {
-		return doubts.Explain(err)
-	}
-	return nil
-}
-
 func errNotCallable(call *shardwire.Call) error {
 	return sqlerr.Unsupported("Send it from the client.", "stored code that uses other shards cannot run this statement: %.80s", call.SQL)
 }

@@ -16,7 +16,7 @@ func (a *analysis) orderNotifications(reached []uint32) (posts bool) {
 		return a.catalog.Posts(a.reach.Effects, a.reach.footprint)
 	}
 	a.reach.Calls = true
-	return !a.traits(a.node).effects.Notifies && a.catalog.PostsNotifications(reached)
+	return !a.traits(a.node).effects.Notifies && a.catalog.PostsNotifications(a.reach.Effects, reached)
 }
 
 // orderCopysNotifications does the same for a COPY. The gateway holds the input of one that calls, so it must be able to run in portions.
@@ -25,7 +25,7 @@ func (a *analysis) orderCopysNotifications(in *CopyIn, r *catalog.Relation, wher
 		in.Sees || in.Seeing != nil || in.Freezes || !in.InTurns && a.noticesPortions(r, where) {
 		return
 	}
-	a.reach.Calls, in.InTurns, in.Portioned, in.posts = true, true, true, a.catalog.PostsNotifications(in.Reached)
+	a.reach.Calls, in.InTurns, in.Portioned, in.posts = true, true, true, a.catalog.PostsNotifications(a.reach.Effects, in.Reached)
 }
 
 // noticesPortions reports whether anything could tell if the AFTER triggers of some rows fired before later rows were written.

@@ -148,7 +148,15 @@ TABLE entered
 COMMIT
 TABLE entered
 TRUNCATE entries, journal
--- So do those of rows that have been gathered on disk, and their immediate triggers.
+-- A condition that fails for some runs of rows changes no order, and one that fails for all leaves nothing pending.
+CREATE TABLE seeds (k int, noted boolean)
+sluice: SELECT create_distributed_table('seeds', 'k')
+CREATE CONSTRAINT TRIGGER seed AFTER INSERT ON seeds INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.noted AND NEW.k::text <> '{\1}') EXECUTE FUNCTION enter()
+INSERT INTO seeds SELECT g, g % 3 = 1 FROM generate_series(1, 30) g
+TABLE entered
+TRUNCATE journal
+INSERT INTO seeds SELECT g, false FROM generate_series(1, 9) g; CREATE INDEX ON seeds (k); ALTER TABLE seeds ADD more int; TRUNCATE seeds
+-- Rows that have been gathered on disk keep their order, for immediate triggers too.
 CREATE TABLE letters (k int, body text)
 sluice: SELECT create_distributed_table('letters', 'k')
 CREATE CONSTRAINT TRIGGER late AFTER INSERT ON letters INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION enter()

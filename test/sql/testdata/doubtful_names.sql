@@ -28,5 +28,14 @@ CREATE FUNCTION grouped(ids int[], step int, "Odd ""one""" text) RETURNS SETOF t
   LOOP RETURN NEXT to_json(r); END LOOP;
   INSERT INTO accounts SELECT x + step + 10, "Odd ""one""" FROM unnest(ids) x ON CONFLICT (id) DO UPDATE SET note = step; END $$
 ordered: SELECT grouped('{1, 2, 3, 4}', 2, 'odd')
+CREATE FUNCTION among(ids int[], patterns text[]) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE accounts SET note = g FROM generate_series(1, 1) g WHERE id = ANY (ids) AND id::text NOT LIKE ALL (patterns);
+  RETURN (SELECT count(*) FROM accounts, unnest(ids) u WHERE id <> ALL (ids) AND u = SOME (ids[1:2]) AND u NOT IN (ids[3]) AND concat(VARIADIC patterns) <> ''); END $$
+SELECT among('{1, 2, 3}', '{2}')
+BEGIN
+CREATE TABLE later (id int)
+SELECT among('{1, 2, 3}', '{3}')
+error: SELECT by_number(7)
+ROLLBACK
 TABLE accounts
 DROP SCHEMA doubtful_names CASCADE
