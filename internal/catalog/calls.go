@@ -448,7 +448,7 @@ func (c *Catalog) partitionCues(r *Relation) Cues {
 func (c *Catalog) ownCues(r *Relation) (cues Cues) {
 	for _, t := range r.Triggers {
 		if r.Kind == Distributed && !r.Partitioned && c.Shards > 1 && c.notifiesForRows(t) {
-			cues.Before, cues.After = cues.Before|Insert, cues.After|Insert
+			cues.Before, cues.After = cues.Before|Insert, cues.After|Insert|t.On&Update
 		}
 		if f := c.functionByOID[t.Function]; f == nil || !f.Calls || r.asksToAct(t) || !r.Spread() && !r.actsBefore(t) || r.Partitioned {
 			continue

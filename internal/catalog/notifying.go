@@ -12,7 +12,7 @@ func (c *Catalog) NotifiesRowByRow(tables []uint32) bool {
 
 func (c *Catalog) notifiesForRows(t Trigger) bool {
 	f := c.functionByOID[t.Function]
-	return f != nil && f.Notifies && t.Row && t.On&Insert != 0
+	return f != nil && f.Notifies && t.Row && t.On&(Insert|Update) != 0 // an upsert fires both
 }
 
 // PostsNotifications reports whether a statement with these effects notifies within itself, and never takes that back. It reaches these tables.

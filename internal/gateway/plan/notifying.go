@@ -21,7 +21,7 @@ func (a *analysis) orderNotifications(reached []uint32) (posts bool) {
 
 // orderCopysNotifications does the same for a COPY. The gateway holds the input of one that calls, so it must be able to run in portions.
 func (a *analysis) orderCopysNotifications(in *CopyIn, r *catalog.Relation, where *pg.Node) {
-	if a.reach.Calls || r.Kind != catalog.Distributed || a.catalog.Shards == 1 || !a.catalog.NotifiesRowByRow(in.Reached) ||
+	if a.reach.Calls || !a.reach.Notifies || r.Kind != catalog.Distributed || a.catalog.Shards == 1 || !a.catalog.NotifiesRowByRow(in.Reached) ||
 		in.Sees || in.Seeing != nil || in.Freezes || !in.InTurns && a.noticesPortions(r, where) {
 		return
 	}
