@@ -17,7 +17,7 @@ Calling a gap damage was rejected, since all members meet one together, on disks
 
 **What is left.**
 
-- `upgrade-learns-bounds-from-own-disk`. Releases up to 0.3.0 kept no bounds for some or all pages, and earlier base backups have none. In a shard of three, the members now [compare their zeros](upgrade-learns-own-damage.md). Outdated pages still pass.
+- `upgrade-learns-bounds-from-own-disk`. Releases up to 0.3.0 kept no bounds for some or all pages, and earlier base backups have none. In a shard of three, the members now [compare their zeros](upgrade-learns-own-damage.md). Their scrubs compare the other pages.
 - Gaps are now [all but prevented](wal-gap-hides-damage.md). A shard of one has nobody to ask after one. A primary with a gap serves until a standby has caught up, and one that has a gap too takes that primary's bounds.
 - `unlogged-pages-are-lost`. The node [cannot know](../page-bounds.md#what-cannot-be-known) of a page before its record is flushed, without trapping every write, but [no commit rests on that](new-page-is-cut-off.md). [An index's build](index-build-logs-lost-page.md) is partly covered. Tables that are declared `UNLOGGED` are not concerned, since Sluice logs them.
 

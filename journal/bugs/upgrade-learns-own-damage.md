@@ -23,6 +23,10 @@ A false verdict could come in three ways.
 
 **Cost.** One round trip for each page of zeros, while a member is unsure. A member that takes over a second is left out for 5 s.
 
-**What is left.** A shard of one has nobody to ask. Outdated pages pass, since hints give sound members' pages different positions. A member that has learned its bounds under an earlier release is not unsure.
+**Outdated pages** passed at first, since hints can give sound members' pages different positions. That is rarer than we had thought. In two runs with three changes of primary and reads during checkpoints, none of 8,024 pages differed: the buffer must be on its way to the disk as the hint is set. But two members with one such page each would stop a shard, so the position alone will not do. The scrub of an unsure member now also sends a sum of what no hint changes: the page's used space, and its rows' transaction ids. A page is outdated if all who answer have it with another sum and a later position, from before the asker's checkpoint. It asks for 64 pages at once, so that is one round trip for 512 kB.
 
-**Tests.** `TestMemberWithoutBoundsAsksAboutItsZeros` in `internal/shard/postgres`, and `TestMembersCompareTheirZerosAfterAnUpgrade` in `test/damage`.
+The guard does not ask. Each read from outside the buffers would wait for a round trip until the scrub had passed, and a primary would read nothing while its standbys were slow.
+
+**What is left.** An outdated page is read until the scrub reaches it. A shard of one has nobody to ask, and no fix is possible there: those releases kept nothing but the page, and its disk equals that of a cluster in which the lost change was never made. A member that has learned its bounds under an earlier release is not unsure.
+
+**Tests.** `TestMemberWithoutBoundsAsksAboutItsZeros` and `TestMemberWithoutBoundsComparesItsPages` in `internal/shard/postgres`, and `TestMembersCompareTheirZerosAfterAnUpgrade` in `test/damage`.

@@ -45,7 +45,7 @@ type Scrub struct {
 	hasChecksums bool
 	// readings has each file's last.
 	readings map[string]reading
-	// compared has the files about whose pages of zeros the others have answered, while the tracker is unsure.
+	// compared has the files about whose pages the others have answered, while the tracker is unsure.
 	compared map[string]bool
 	// isCompared says that of the file that is being read, so far.
 	isCompared bool
@@ -303,6 +303,11 @@ func (c *Scrub) readChunk(ctx context.Context, name bounds.File, file *os.File, 
 		}
 		if pages[i] = page; !name.IsLog() && page.HasPosition() && page.Position() < checkpoint.Redo && !page.IsAllVisible() {
 			unmarked |= 1 << i
+		}
+	}
+	if c.isCompared && name.HasLength() {
+		if c.isCompared, err = c.tracker.compare(ctx, name, first, pages, checkpoint.Redo); err != nil {
+			return err
 		}
 	}
 	if err := c.judgeMap(ctx, name, first, unmarked, checkpoint.Redo); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // A set of bounds that begins on old data knows nothing of its pages, and the scrub takes what it first sees for the truth.
-// So until the scrub has been through all files, the other members are asked about each page of zeros.
+// So until the scrub has been through all files, the other members are asked about each page of zeros. The scrub compares the rest too (outdated.go).
 
 const (
 	// unsureFile says that it has not.
@@ -27,6 +27,8 @@ type PageQuestion struct {
 	File  string
 	Page  int
 	Since wal.Position
+	// Have, if set, has the asker's pages from Page on. The question is then for the first of them that Lacks a change before Since.
+	Have []bounds.Outline `json:",omitempty"`
 }
 
 // ErrBehind means that a Tracker does not know the log to have been applied so far.
@@ -47,6 +49,9 @@ func (t *Tracker) AnswerPage(q PageQuestion) (wal.LSN, error) {
 	})
 	if !hasApplied {
 		return 0, ErrBehind
+	}
+	if q.Have != nil {
+		return t.findNewer(file, q)
 	}
 	content, err := t.readPage(file, q.Page)
 	switch {

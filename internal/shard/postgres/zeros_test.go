@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/sluicedb/sluice/internal/shard/bounds"
 	"github.com/sluicedb/sluice/internal/shard/damage"
 	"github.com/sluicedb/sluice/internal/wal"
 )
@@ -148,6 +149,51 @@ func TestMemberWithoutBoundsAsksAboutItsZeros(t *testing.T) {
 				t.Fatalf("the scrub gave %v", err)
 			}
 			check(poll(b.ctx, func() (bool, error) { return c.damaged || !b.exists(dataDir+"/sluice_unsure"), nil }))
+		})
+	}
+}
+
+func TestMemberWithoutBoundsComparesItsPages(t *testing.T) {
+	for name, isOutdated := range map[string]bool{"outdated": true, "only at an earlier position": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var asked atomic.Pointer[member]
+			o := smallOptions(t)
+			o.AskOthers = func(q damage.PageQuestion) ([]wal.LSN, bool) {
+				if other := asked.Load(); other != nil {
+					if at, err := other.AnswerPage(t.Context(), q); err == nil {
+						return []wal.LSN{at}, true
+					}
+				}
+				return nil, true
+			}
+			a, b := pair(t, smallOptions(t), o)
+			a.sql(everyKindOfRelation + "; CREATE TABLE cold WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 3000) v")
+			a.checkpoint()
+			file := a.fileOf("cold")
+			page := func(m *member) bounds.Page { return must(m.root.ReadFile(file))[3*pageSize:][:pageSize] }
+			spoilt := page(a)
+			for _, sql := range append([]string{"DELETE FROM cold WHERE ctid = '(3,1)'"}, everyKindOfWrite...) {
+				a.sql(sql)
+			}
+			a.checkpoint()
+			check(b.follow(a, 2))
+			b.fence()
+			b.checkpoint()
+			b = b.restartNode()
+			check(errors.Join(b.root.Remove(boundsFile), b.root.Remove(extentsFile)))
+			if !isOutdated {
+				copy(spoilt[8:], page(b)[8:])
+				spoilt.SetChecksum(3)
+			}
+			b.overwrite(file, 3, spoilt)
+			b.fence()
+			check(b.Vouch(b.ctx)) // which learns that page's bound from the disk
+			asked.Store(a)
+			if err := b.Vouch(b.ctx); errors.Is(err, ErrDamaged) != isOutdated {
+				t.Fatalf("the scrub gave %v", err)
+			}
+			check(poll(b.ctx, func() (bool, error) { return isOutdated || !b.exists(dataDir+"/sluice_unsure"), nil }))
 		})
 	}
 }
