@@ -43,6 +43,12 @@ Reference tables are copied from a shard without a loss, global keys are built a
 
 That captures for the feed carry the schema's version in their ids was found by reading. They are made anew.
 
+## What a model found by testing it
+
+- **Redoing destroyed what the member held.** We had guarded later commits, and not earlier ones. A migration that copies a column and then drops it had its `DROP` redone without its `UPDATE`. An entry now lists the tables and columns that it empties, and is skipped if the shard has a value there. Keeping a copy aside would leave the table in use, but silently without those values, and needs room that a shard may lack.
+- Splits were redone first, and so deleted rows by a placement that a lost statement had ended. They now come last.
+- A table that was alike and could not be copied was reviewed every three seconds, which restarted every slow statement. A review now needs a change in the comparison, and equal copies are left alone.
+
 ## Cost
 
 Each statement of DDL inserts one row of about 450 bytes on each shard, in a round trip that it made anyway. That took 16 to 21 µs in PostgreSQL, beside 65 ms for a whole statement on four shards of a crowded machine. A cluster of one shard logs nothing. Planning looks at one flag for each relation, and running a statement at one on the shard.

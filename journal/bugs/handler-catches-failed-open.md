@@ -14,7 +14,7 @@ The first version took a `CASE` statement's `WHEN '42000'` for a handler, which 
 
 **Cost.** One expression for each error that is caught: 50,000 of them took 0.17 and 0.21 s, for 0.19 and 0.20 s before. A loop that salvages a damaged table in a shard of one can no longer skip what it cannot open.
 
-**Blocks that other code runs** got no check at first, since their text is not known before. `sluice.passing_faults` now puts it in at run time, where `EXECUTE` already looked at any text with the word `do`. The check has no quotes, so it fits at any depth, and the block's own `EXECUTE`s are passed through the same function. Trying that showed a sibling: a `DO` block that is written out in a function or in another block had none either, and takes the same way now.
+**Blocks that other code runs** got no check at first, since their text is not known before. `sluice.passing_faults` now puts it in at run time, where `EXECUTE` already looked at any text with the word `do`. The check has no quotes, so it fits at any depth, and the block's own `EXECUTE`s are passed through the same function. Trying that showed a sibling: a `DO` block that is written out in a function or in another block had none either, and takes the same way now. A testing model found that dumps showed that wrapping, which they no longer do.
 
 | Considered | Why not |
 | --- | --- |

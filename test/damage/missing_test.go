@@ -212,7 +212,11 @@ func TestInnerBlocksKeepTheirMeaning(t *testing.T) {
 		EXCEPTION WHEN no_data_found THEN NULL; WHEN SQLSTATE '22012' OR io_error THEN
 			EXECUTE 'DO ''BEGIN INSERT INTO said VALUES (''''' || SQLSTATE || '; WHEN OTHERS THEN é\''''); EXCEPTION WHEN OTHERS THEN NULL; END''';
 		END $b$ LANGUAGE 'plpgsql'`
-	for _, way := range []string{"SELECT run($c$" + block + "$c$)", "DO $c$BEGIN " + block + "; END$c$"} {
+	for language, body := range map[string]string{"sql": block, "plpgsql": "BEGIN " + block + "; END"} {
+		s.Run("CREATE FUNCTION in_" + language + "() RETURNS void LANGUAGE " + language + " AS $c$" + body + "$c$")
+		s.Want("t", "SELECT prosrc = $c$"+body+"$c$ FROM pg_proc WHERE proname = 'in_"+language+"'")
+	}
+	for _, way := range []string{"SELECT in_sql()", "SELECT in_plpgsql()", "SELECT run($c$" + block + "$c$)", "DO $c$BEGIN " + block + "; END$c$"} {
 		s.RunEach("DELETE FROM said", way)
 		s.Want(`22012; WHEN OTHERS THEN é\`, "TABLE said")
 	}

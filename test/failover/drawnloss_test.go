@@ -55,7 +55,7 @@ var stories = [][]string{
 		"DELETE FROM @ WHERE id < 9", "ALTER TABLE @ ADD luck float DEFAULT random()", "CREATE VIEW @_view AS SELECT count(*) FROM @", "DROP VIEW @_view", "SELECT undistribute_table('@')"},
 	{"CREATE TABLE @ (id int PRIMARY KEY)", "CREATE TABLE @_log (id int PRIMARY KEY, n serial)", "SELECT create_distributed_table('@', 'id'), create_distributed_table('@_log', 'id')",
 		"CREATE FUNCTION @_note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO @_log VALUES (-NEW.id); RETURN NULL; END'",
-		"CREATE TRIGGER noting AFTER INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_note()", "INSERT INTO @ SELECT generate_series(1, 30)", "DROP TRIGGER noting ON @", "DROP TABLE @_log"},
+		"CREATE TRIGGER noting AFTER INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_note()", "INSERT INTO @ SELECT generate_series(1, 30)", "DROP TRIGGER noting ON @", "CREATE TABLE @_none (); DROP TABLE @_none"},
 	{"CREATE TABLE @ (id int PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE @_even PARTITION OF @ FOR VALUES WITH (MODULUS 1, REMAINDER 0)", "SELECT create_distributed_table('@', 'id')",
 		"DO $$ BEGIN IF NOT EXISTS (SELECT FROM pg_class WHERE relname = '@_i') THEN CREATE INDEX @_i ON @ (id DESC); END IF; END $$",
 		"DO $$ BEGIN EXECUTE format('ALTER TABLE %I ADD note text', '@'); END $$", "CREATE TABLE @_copy AS SELECT id FROM @; ALTER TABLE @_copy ADD PRIMARY KEY (id)"},

@@ -181,8 +181,11 @@ func TestAShardRedoesTheSplitThatItHasLost(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{Shards: 2, Replicas: 3, Gateways: 1, Splits: 1})
 			c.Heal(t)
 			s := c.Session(t, 0)
-			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY, n int UNIQUE)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT n, n FROM generate_series(1, 100) n")
+			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY, n int UNIQUE)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT n, n FROM generate_series(1, 100) n",
+				"CREATE TABLE gathered AS SELECT generate_series(1, 100) id", "SELECT create_distributed_table('gathered', 'id')")
+			held := s.Run("SELECT count(*) FROM gathered WHERE sluice.shard_of(id) = 0")
 			loseCommits(t, c, 0, func() {
+				s.Run("SELECT undistribute_table('gathered')")
 				_, err := c.Split(t.Context(), parent, true, io.Discard)
 				testcluster.Check(t, err)
 				s.Run("ALTER TABLE kept ADD note text")
@@ -190,6 +193,7 @@ func TestAShardRedoesTheSplitThatItHasLost(t *testing.T) {
 			s.Run("SET sluice.retry_timeout = '2min'")
 			s.Want("100|100|2", "SELECT count(*), count(DISTINCT n), max(sluice.shard_of(id)) FROM kept")
 			s.Fails("23505", "INSERT INTO kept VALUES (101, 7, 'new')")
+			s.Want(held, "SELECT count(*) FROM gathered")
 		})
 	}
 }
@@ -200,16 +204,23 @@ func TestWhatStaysDifferentAfterALossIsRefused(t *testing.T) {
 	c.Heal(t)
 	s := c.Session(t, 0)
 	s.RunEach("CREATE TABLE prices (id int PRIMARY KEY, price text)", "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE)", "CREATE VIEW dear AS TABLE prices",
+		"CREATE TABLE old AS SELECT 1 n", "CREATE TABLE names AS SELECT 'Ada' AS name",
+		"CREATE DOMAIN small AS int", "CREATE TABLE copied (n small)", "INSERT INTO copied VALUES (9)", "SELECT create_reference_table('copied')", "ALTER DOMAIN small ADD CHECK (VALUE < 5) NOT VALID",
 		"SELECT create_distributed_table('prices', 'id'), create_distributed_table('users', 'id')")
 	const keyOn = "SELECT min(k) FROM generate_series(1, 99) k WHERE sluice.shard_of(k) = %d"
 	kept, lost := s.Run(keyOn, 1), s.Run(keyOn, 0)
 	s.Run("INSERT INTO prices VALUES (%s, 'none'), (%s, '1'); INSERT INTO users VALUES (%[1]s, 'taken')", lost, kept)
 	loseCommits(t, c, 0, func() {
 		s.RunEach("DROP VIEW dear", "DELETE FROM prices WHERE price = 'none'", "ALTER TABLE prices ALTER price TYPE int USING price::int", "CREATE VIEW dear AS SELECT id FROM prices",
-			"DELETE FROM users", "INSERT INTO users VALUES ("+kept+", 'taken')", "CREATE ROLE late LOGIN PASSWORD 'not for the log'")
+			"DELETE FROM users", "INSERT INTO users VALUES ("+kept+", 'taken')", "CREATE ROLE late LOGIN PASSWORD 'not for the log'",
+			"CREATE TABLE new AS TABLE old", "DROP TABLE old",
+			"ALTER TABLE names ADD fuller text", "UPDATE names SET fuller = name", "ALTER TABLE names DROP name")
 	})
 	s.Run("SET sluice.retry_timeout = '2min'")
 	s.Want("2", "SELECT count(*) FROM users WHERE email = 'taken'")
+	s.Want("9", "TABLE copied")
+	s.Fails("55000", "TABLE old", "TABLE names")
+	testcluster.Dial(t, c.SocketDSN(c.Primary(t, 0))).Want("1|Ada", "SELECT n, name FROM public.old, public.names")
 	s.Fails("55000", "TABLE prices")
 	s.Fails("55000", "TABLE dear")
 	s.Fails("55000", "INSERT INTO prices VALUES (100)")

@@ -685,7 +685,7 @@ END $$;
 -- A body as its user wrote it; see routine.WithOwnText. The gateway puts this around pg_proc.prosrc.
 CREATE FUNCTION sluice.own_text(body text) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
   RETURN coalesce(convert_from(decode(substring(body FROM chr(10) || '--sluice:((?:[0-9a-f]{2})+)$'), 'hex'), 'UTF8'),
-    regexp_replace(body, '/[*]sluice  [*]/ IF pg_catalog[.]starts_with[(]SQLERRM [^*]*/[*]sluice[*]/', '', 'g'));
+    regexp_replace(body, '/[*]sluice  [*]/( IF pg_catalog[.]starts_with[(]SQLERRM |[^*]*[$]sluice_([0-9]+_)?block[$])[^*]*/[*]sluice[*]/', '', 'g'));
 
 CREATE FUNCTION sluice.backend_functiondef(oid) RETURNS text LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'pg_get_functiondef';
 CREATE FUNCTION sluice.function_definition(routine oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE

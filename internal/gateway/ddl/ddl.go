@@ -82,6 +82,8 @@ type Runner struct {
 	unswept atomic.Bool
 	// metStrays is the last transaction that was let past a split's deletion, and should not have been.
 	metStrays atomic.Pointer[txid.ID]
+	// reviewed is the digest of the last comparison that Readmit has acted on.
+	reviewed string
 }
 
 // NewRunner returns a Runner.

@@ -2,7 +2,9 @@ package ddl
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -34,6 +36,8 @@ const (
 type comparison struct {
 	relations map[uint32]likeness
 	differing []string
+	// digest changes with any shard's shape of any of them.
+	digest string
 }
 
 // compare takes relations' names, or nil for all objects.
@@ -51,6 +55,7 @@ func (m *mender) compare(among []string) (comparison, error) {
 		return comparison{}, err
 	}
 	names, found := map[string]shape{}, comparison{relations: map[uint32]likeness{}}
+	found.digest = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, all)))
 	for _, shapes := range all {
 		maps.Copy(names, shapes)
 	}
@@ -211,7 +216,7 @@ func (c *change) deriveTriggers(r *catalog.Relation) error {
 	return c.do(c.all(), statements...)
 }
 
-// Readmit reviews the marked relations, if DDL has made one of them alike. It reports whether any is marked.
+// Readmit reviews the marked relations, if DDL has made one of them alike. It reports whether any is marked, and takes one caller at a time.
 func (r *Runner) Readmit(ctx context.Context, cluster *shards.Cluster, clock *oracle.Client, loss Loss) (bool, error) {
 	query := sql("SELECT oid::pg_catalog.regclass FROM sluice.astray JOIN pg_catalog.pg_class ON key = 'r' || oid")
 	messages, _, err := cluster.ReadWithin(ctx, awayPatience, 0, shardwire.Request{Statements: []shardwire.Statement{query}})
@@ -227,9 +232,14 @@ func (r *Runner) Readmit(ctx context.Context, cluster *shards.Cluster, clock *or
 		names = append(names, string(row[0]))
 	}
 	return true, r.asMender(ctx, clock, loss, func(m *mender) error {
-		if found, err := m.compare(names); err != nil || len(found.having(alikeAtCore)) == 0 {
+		// A review changes the schema, and so restarts clients. It is not repeated on the same tables.
+		found, err := m.compare(names)
+		if err != nil || len(found.having(alikeAtCore)) == 0 || found.digest == r.reviewed {
 			return err
 		}
-		return m.review(names)
+		if err = m.review(names); err == nil {
+			r.reviewed = found.digest
+		}
+		return err
 	})
 }

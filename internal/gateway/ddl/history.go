@@ -36,7 +36,12 @@ type entry struct {
 	Statements     []loggedStatement
 	// Moves says that they end by deleting the rows that other shards have taken over.
 	Moves bool `json:",omitempty"`
+	// Destroys has the values that they take away. The lost commits may have copied those elsewhere first.
+	Destroys []values `json:",omitempty"`
 }
+
+// values are those of a column, or without one all of a table's.
+type values struct{ Table, Column []byte }
 
 type loggedStatement struct {
 	SQL, Bind  []byte
@@ -72,7 +77,7 @@ func (c *change) logging(k kind, begin shardwire.Statement, onOthers []shardwire
 		}
 		shedding := c.shedding()
 		e = c.entryOf(k, slices.Concat([]shardwire.Statement{begin}, onOthers, shedding)...)
-		e.Moves = shedding != nil
+		e.Moves, e.Destroys = shedding != nil, c.destroyed()
 	} else if e == nil && (k != block || onOthers == nil) {
 		e = new(entry)
 	}
@@ -129,6 +134,51 @@ func (c *change) shedding() (statements []shardwire.Statement) {
 			privileged("mute_publications", "false"), privileged("wake_tables"))
 	}
 	return statements
+}
+
+// destroyed leaves out reference tables, whose other copies have gone through the same commits.
+func (c *change) destroyed() (all []values) {
+	for _, old := range c.before.Relations() {
+		r := c.after.RelationByOID(old.OID)
+		hasRows := (old.Kind == catalog.Plain || old.Kind == catalog.Distributed) && !old.Materialized && !old.Partitioned
+		if !hasRows || r != nil && r.Fingerprint == old.Fingerprint {
+			continue
+		}
+		mayTruncate := c.Tree.GetTruncateStmt() != nil || truncates.MatchString(c.SQL) || c.calls
+		if r == nil || r.Storage != old.Storage && mayTruncate {
+			all = append(all, values{Table: []byte(old.QualifiedName())})
+			continue
+		}
+		for _, column := range old.Columns {
+			isDropped := slices.ContainsFunc(c.commands(pg.AlterTableType_AT_DropColumn), func(cmd *pg.AlterTableCmd) bool { return cmd.Name == column.Name })
+			if isDropped || r.ColumnIndex(column.Name) < 0 && c.Tree.GetRenameStmt() == nil {
+				all = append(all, values{[]byte(old.QualifiedName()), []byte(column.Name)})
+			}
+		}
+	}
+	return all
+}
+
+var truncates = regexp.MustCompile(`(?i)\btruncate\b`)
+
+const codeHeld = "23000"
+
+// checkUnheld fails as a constraint would, if a shard has any of the values.
+func (c *change) checkUnheld(shard int, all []values) error {
+	for _, v := range all {
+		condition := "true"
+		if v.Column != nil {
+			condition = "pg_catalog.num_nonnulls(" + sqltext.Quote(string(v.Column)) + ") OPERATOR(pg_catalog.=) 1"
+		}
+		found, err := c.send([]int{shard}, privileged("as_owner", string(v.Table), fmt.Sprintf("SELECT 'held'::pg_catalog.text FROM ONLY %s WHERE %s LIMIT 1", v.Table, condition)))
+		if err != nil {
+			return err
+		}
+		if found[0][0].value() != "" {
+			return sqlerr.New(codeHeld, "it would destroy values in %s that no other shard has", v.Table)
+		}
+	}
+	return nil
 }
 
 // redoLost has each shard that has lost commits follow the longest log, as far as it can.
@@ -213,6 +263,9 @@ func (m *mender) redo(shard int, at uint64, e entry, logging shardwire.Statement
 		}
 		if ends[0][0].value() != strconv.FormatUint(at, 10) {
 			return errOtherMender
+		}
+		if err := c.checkUnheld(shard, e.Destroys); err != nil {
+			return err
 		}
 		return c.do([]int{shard}, append(statements, logging)...)
 	})

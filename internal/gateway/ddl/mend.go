@@ -42,14 +42,14 @@ type mender struct {
 
 // Mend follows a loss. The shards that have had it serve no client meanwhile.
 //
-//  1. They redo the splits (split.go) and the DDL (history.go) that they have lost.
+//  1. They redo the DDL (history.go) that they have lost, and then the splits (split.go), which delete rows by their placement.
 //  2. All shards take one version of the schema, and give up their slots. Sequences pass the stored values.
 //  3. Objects are compared (differing.go), and what the rows of all shards must agree on is made or checked anew (mendrows.go).
 //
 // Done is called before another gateway can begin.
 func (r *Runner) Mend(ctx context.Context, clock *oracle.Client, loss Loss, done func() error) error {
 	return r.asMender(ctx, clock, loss, func(m *mender) error {
-		for _, step := range []func() error{m.redoSplits, m.redoLost, m.align, func() error { return m.review(nil) }, done} {
+		for _, step := range []func() error{m.redoLost, m.redoSplits, m.align, func() error { return m.review(nil) }, done} {
 			if err := step(); err != nil {
 				return err
 			}

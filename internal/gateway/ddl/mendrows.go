@@ -50,17 +50,22 @@ func (m *mender) mendRows(found comparison) error {
 	return nil
 }
 
-// copyAnew replaces all other copies of a reference table with one shard's.
+// copyAnew replaces all other copies of a reference table with one shard's, unless all are equal.
 func (c *change) copyAnew(r *catalog.Relation, sound int) error {
 	table := r.QualifiedName()
 	c.route = &route{[]int{sound}, slices.Delete(c.all(), sound, sound+1)}
 	if err := c.do(c.all(), sql("LOCK ONLY "+table+" IN EXCLUSIVE MODE"), privileged("begin_move"), privileged("quiet_table", table, "true")); err != nil {
 		return err
 	}
-	if err := c.unpublished(c.route.to, asOwner(r, "DELETE FROM ONLY "+table)); err != nil {
-		return err
+	_, row := c.listColumns(r.Columns)
+	sums, err := c.send(c.all(), privileged("as_owner", table, fmt.Sprintf(
+		`SELECT pg_catalog.sum(pg_catalog.hashtextextended(pg_catalog.concat(ROW(%s)) COLLATE pg_catalog."C", 0))::pg_catalog.text FROM ONLY %s`, row, table)))
+	if err == nil && !alike(sums[0]) {
+		if err = c.unpublished(c.route.to, asOwner(r, "DELETE FROM ONLY "+table)); err == nil {
+			err = c.withStoredColumns(r, c.copyAsOwner)
+		}
 	}
-	if err := c.withStoredColumns(r, c.copyAsOwner); err != nil {
+	if err != nil {
 		return err
 	}
 	return c.do(c.all(), privileged("wake_tables"), privileged("end_move"))
