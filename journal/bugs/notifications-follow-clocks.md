@@ -18,6 +18,6 @@ At first only the handlers of insert triggers counted. A model testing that hear
 
 **`RETURNING`** has no trigger that could count the rows. An insert of `VALUES` is run for one shard's run of rows after another, as for a role that may not be sent its serial numbers.
 
-**Still open.** A `COPY` whose triggers read its own table needs all rows written first, and so fits neither portions nor memory. An `INSERT ... SELECT` in runs cannot spill its rows, so a large one would get 54000. A model testing the fix also found the order lost beside a `BEFORE` statement trigger or a default that notifies, for a cause that has not been traced.
+**Still open.** A `COPY` whose triggers read its own table needs all rows written first, and so fits neither portions nor memory. An `INSERT ... SELECT` in runs cannot spill its rows, so a large one would get 54000. A notification that belongs to no row has no exact place. One from a `BEFORE` statement trigger or a default now comes first, since a model found that it held back its shard's rows when it came last.
 
 **Tests.** `TestATransactionsNotificationsComeInTheOrderOfItsStatements`, `TestAnInsertNotifiesInTheOrderOfItsRows` and `TestACopyNotifiesInTheOrderOfItsRows` in `test/sql`. The end of the last is expected to fail.

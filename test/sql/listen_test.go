@@ -144,6 +144,11 @@ func TestAnInsertNotifiesInTheOrderOfItsRows(t *testing.T) {
 	c.RunEach("CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()", "CREATE TRIGGER try AFTER UPDATE ON criers FOR EACH ROW EXECUTE FUNCTION try_to_cry()",
 		"ALTER TABLE criers ADD n int", "INSERT INTO criers SELECT generate_series(1, 9) ON CONFLICT (k) DO UPDATE SET n = 1", "DROP TRIGGER cry ON criers; DROP TRIGGER try ON criers")
 	listener.hears(cries(1, 9, 1))
+	c.RunEach("TRUNCATE criers", "CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",
+		"CREATE FUNCTION begin_to_cry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY cries, 'first'; RETURN NULL; END $$",
+		"CREATE TRIGGER first BEFORE INSERT ON criers EXECUTE FUNCTION begin_to_cry()", "INSERT INTO criers SELECT generate_series(1, 9)",
+		"DROP FUNCTION begin_to_cry CASCADE; DROP TRIGGER cry ON criers")
+	listener.hears("first " + cries(1, 9, 1))
 	c.RunEach("TRUNCATE criers", `CREATE FUNCTION sift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM pg_notify('cries', 'before' || NEW.k); RETURN CASE WHEN mod(NEW.k, 2) = 0 THEN NEW END; END $$`,
 		"CREATE TRIGGER cry AFTER INSERT ON criers FOR EACH ROW EXECUTE FUNCTION cry()",

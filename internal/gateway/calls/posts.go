@@ -42,6 +42,9 @@ func (p *Places) Skip(part, after, before int) {
 
 // Of returns the place of a part's shardwire.Post.Row. Rows that the gateway has not dealt come last, one part after another.
 func (p *Places) Of(part, row int) int {
+	if row == 0 && p.total > 0 { // a statement trigger's or a default's, which must not hold back its part's rows
+		return -p.total - 1
+	}
 	if row < 0 && -row <= len(p.dealt[part]) { // all BEFORE triggers come first
 		return p.dealt[part][-row-1] - p.total
 	}
