@@ -42,7 +42,7 @@ A later search on new seeds ran 111,645 statements, with 200 writes to a web, al
 | 1 | A cascade within a shard deleted a child that an older key across shards would first have updated, so no `UPDATE` trigger fired | Open, as `cascade-skips-update-trigger` |
 | 3 | A `BEFORE` statement trigger of a table that actions changed fired once more, or once less. The latter did not repeat from the tables' contents alone. | Open, as `each-action-fires-statement-trigger` |
 
-The last two need the one queue. No fix was built for them, and a refusal would stop the deletion of any user whose audited rows refer to it twice. No difference came from a move or a migration. Only 4,000 of the statements ran after the fixes.
+The last two need the one queue. No fix was built for them, and a refusal would stop the deletion of any user whose audited rows refer to it twice. No difference came from a move or a migration. Only 4,000 of those statements ran after the fixes, and then 10,000 more, 4,000 of them on eight shards. These had no difference, and their claims were [audited](audited-claims.md).
 
 One refusal gives the wrong reason. An upsert on a global key, fed by a write in `WITH` that changes a key, was told that a trigger had misplaced its row. Its cause was not sought.
 

@@ -49,8 +49,18 @@ func TestAStatementFailsIfItUsesMoreThanItClaimed(t *testing.T) {
 			plant("NULL")
 			s.Run("BEGIN; %s; ROLLBACK", sql)
 			plant(test.code)
-			// The rows of other keys are compared under one snapshot, which an upkeep's commit could end at READ COMMITTED.
-			_, err := s.Try("BEGIN ISOLATION LEVEL REPEATABLE READ; %s; COMMIT", sql)
+			var err error
+			if strings.HasPrefix(test.unclaimed, "key") {
+				// Rows are compared only if nothing commits meanwhile, as the shard's upkeep may. Each new text is audited.
+				try := 0
+				testcluster.Eventually(t, test.code+" is caught", func() bool {
+					try++
+					_, err = s.Try("BEGIN; %s RETURNING v AS try%d; ROLLBACK", sql, try)
+					return err != nil
+				})
+			} else {
+				_, err = s.Try("BEGIN; %s; COMMIT", sql)
+			}
 			if e := testcluster.WantError(t, err, "XX000"); e.Message != overreach.Message || !strings.Contains(e.Detail, test.unclaimed) {
 				t.Errorf("%s\nsetting off %s\ngave %q with %q, want %q", sql, test.code, e.Message, e.Detail, test.unclaimed)
 			}
