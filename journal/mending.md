@@ -47,6 +47,8 @@ That captures for the feed carry the schema's version in their ids was found by 
 
 - **Redoing destroyed what the member held.** We had guarded later commits, and not earlier ones. A migration that copies a column and then drops it had its `DROP` redone without its `UPDATE`. An entry now lists the tables and columns that it empties, and is skipped if the shard has a value there. Keeping a copy aside would leave the table in use, but silently without those values, and needs room that a shard may lack.
 - Splits were redone first, and so deleted rows by a placement that a lost statement had ended. They now come last.
+- A key to a reference table failed on the shard's old copy, and was dropped everywhere. It is now tried again after the copying.
+- An export on a sound shard kept the mending waiting, since every published table got new triggers. Only those whose ids differ do now. A table with a global key still waits for its readers.
 - A table that was alike and could not be copied was reviewed every three seconds, which restarted every slow statement. A review now needs a change in the comparison, and equal copies are left alone.
 
 ## Cost

@@ -99,11 +99,13 @@ func TestClusterIsWholeAfterAnAcceptedLoss(t *testing.T) {
 			s.RunEach("CREATE TABLE kept (id int PRIMARY KEY)", "SELECT create_distributed_table('kept', 'id')", "INSERT INTO kept SELECT generate_series(1, 20)",
 				"CREATE TABLE scratch (id int)", "CREATE TABLE widened (id int)", "CREATE PUBLICATION p FOR TABLE kept", "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
 			loseCommits(t, c, shard, func() {
-				s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int", "CREATE TABLE late (id int)")
+				s.RunEach("TRUNCATE scratch", "ALTER TABLE widened ADD extra int", "CREATE TABLE late (id int)",
+					"CREATE TABLE ids AS SELECT generate_series(1, 50) id", "ALTER TABLE ids ADD UNIQUE (id)", "SELECT create_reference_table('ids')", "ALTER TABLE kept ADD FOREIGN KEY (id) REFERENCES ids (id)")
 			})
 
 			s.Run("SET sluice.retry_timeout = '60s'")
 			s.Want("20", "SELECT count(*) FROM kept")
+			s.Fails("23503", "INSERT INTO kept VALUES (51)")
 			s.Want("lost", "SELECT wal_status FROM pg_replication_slots")
 			s.RunEach("INSERT INTO widened VALUES (1, 2)", "INSERT INTO late VALUES (1)", "DROP TABLE widened, late", "CREATE TABLE late (id int)",
 				"ALTER TABLE kept ADD note text", "INSERT INTO kept SELECT generate_series(21, 40), 'new'")

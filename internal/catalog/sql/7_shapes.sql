@@ -47,7 +47,9 @@ BEGIN
   RETURN (SELECT coalesce(jsonb_object_agg(name, jsonb_build_object('Relation', relation::bigint, 'Core', md5(core), 'Rest', md5(rest))), '{}') FROM (
     SELECT oid::regclass::text, oid, pg_sluice.relation_shape(c), concat(ARRAY(SELECT name || definition FROM pg_sluice.restrictions(c.oid) ORDER BY 1),
         ARRAY(SELECT tgtype FROM pg_trigger WHERE tgrelid = c.oid AND tgfoid IN ('pg_sluice.cue'::regproc, 'pg_sluice.bracket'::regproc) ORDER BY 1),
-        ARRAY(SELECT key FROM sluice.key_triggers JOIN pg_constraint k ON k.oid = tgconstraint WHERE conrelid = c.oid AND contype = 'f' ORDER BY 1))
+        ARRAY(SELECT key FROM sluice.key_triggers JOIN pg_constraint k ON k.oid = tgconstraint WHERE conrelid = c.oid AND contype = 'f' ORDER BY 1),
+        ARRAY(SELECT DISTINCT substr(tgargs, 1, 16) FROM pg_trigger JOIN sluice.shard_keys k ON k.relation = tgrelid
+          WHERE tgrelid = c.oid AND relkind = 'r' AND tgfoid = 'pg_sluice.capture_truncate'::regproc ORDER BY 1))
       FROM pg_class c WHERE relkind IN ('r', 'p', 'v', 'm', 'S') AND pg_sluice.is_user_schema(relnamespace) AND (among = 'null' OR among ? oid::regclass::text)
     UNION ALL SELECT name, 0, core, '' FROM (
       SELECT 'function ' || oid::regprocedure, concat_ws(' ', pg_get_function_result(oid), prosrc, pg_get_function_sqlbody(oid), proowner::regrole, proacl, proconfig, prosecdef, provolatile)

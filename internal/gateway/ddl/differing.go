@@ -88,6 +88,9 @@ func (m *mender) review(among []string) error {
 	if len(m.Lost) == 1 {
 		return nil
 	}
+	if err := m.redoOnCopies(); err != nil {
+		return err
+	}
 	found, err := m.compare(among)
 	if err != nil {
 		return err
@@ -118,7 +121,7 @@ func (m *mender) makeAlike(found comparison) error {
 	// A key can go only after those that refer to it, and a partition's share only with its parent's.
 	for _, work := range []func(*change, *catalog.Relation) error{(*change).giveUpRestrictions, (*change).giveUpRestrictions, (*change).deriveTriggers} {
 		for _, oid := range found.having(alikeAtCore) {
-			if r := m.own.before.RelationByOID(oid); r == nil || found.relations[oid] == allAlike && !r.Published {
+			if found.relations[oid] == allAlike {
 				continue
 			}
 			if _, err := m.try(oid, work); err != nil {
@@ -166,7 +169,10 @@ func (m *mender) try(oid uint32, work func(*change, *catalog.Relation) error) (b
 		slog.Error("cannot bring a table into step after a loss", "table", name, "error", err)
 		return false, nil
 	}
-	return err == nil, err
+	if err != nil {
+		return false, fmt.Errorf("table %s: %w", name, err)
+	}
+	return true, nil
 }
 
 // giveUpRestrictions drops the constraints and indexes that some shard lacks. Its rows may not meet them, so those commits are lost on all.

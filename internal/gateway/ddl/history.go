@@ -227,8 +227,17 @@ func (m *mender) redoNext(shard, leader int, at uint64, isAlone bool) (next uint
 	if next, err = strconv.ParseUint(row[0], 10, 64); err != nil {
 		return 0, false, err
 	}
-	logging := privileged("log_change", row[0], row[1])
-	if err = m.redo(shard, at, e, logging); !lasts(err) {
+	logging := func(c *change) error {
+		ends, err := c.send([]int{shard}, privileged("last_logged"))
+		if err != nil {
+			return err
+		}
+		if ends[0][0].value() != strconv.FormatUint(at, 10) {
+			return errOtherMender
+		}
+		return c.do([]int{shard}, privileged("log_change", row[0], row[1]))
+	}
+	if err = m.redo(shard, e, logging); !lasts(err) {
 		return next, true, err
 	}
 	slog.Error("a shard cannot redo a statement of DDL that it has lost", "shard", shard, "version", next, "error", err)
@@ -236,10 +245,44 @@ func (m *mender) redoNext(shard, leader int, at uint64, isAlone bool) (next uint
 	if class := sqlerr.From(err).Code[:2]; e.Kind == block || class != "22" && class != "23" {
 		return 0, false, nil
 	}
-	return next, true, m.redo(shard, at, entry{}, logging)
+	if code := sqlerr.From(err).Code; code == "23505" || code == "23503" {
+		m.unmet = append(m.unmet, unmet{shard, e})
+	}
+	return next, true, m.redo(shard, entry{}, logging)
 }
 
-func (m *mender) redo(shard int, at uint64, e entry, logging shardwire.Statement) error {
+type unmet struct {
+	shard int
+	entry
+}
+
+// redoOnCopies tries the unmet keys again, since the shard's copies of the reference tables were old. The comparison removes one that later DDL had dropped.
+func (m *mender) redoOnCopies() error {
+	if m.unmet == nil {
+		return nil
+	}
+	found, err := m.compare(nil)
+	if err == nil {
+		err = m.change(lockedTables, func(*change) error { return nil }) // which reads the schema
+	}
+	if err == nil {
+		err = m.mendCopies(found, alikeAtCore)
+	}
+	if err != nil {
+		return err
+	}
+	for _, a := range m.unmet {
+		if err := m.redo(a.shard, a.entry, func(*change) error { return nil }); err == nil {
+			slog.Info("a shard has made a key after all, on its new copies", "shard", a.shard)
+		} else if !lasts(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// redo runs an entry in one transaction with begin.
+func (m *mender) redo(shard int, e entry, begin func(*change) error) error {
 	var statements []shardwire.Statement
 	for _, s := range e.Statements {
 		statement := shardwire.Statement{SQL: string(s.SQL), Bind: s.Bind, ParamTypes: s.Types}
@@ -257,17 +300,13 @@ func (m *mender) redo(shard int, at uint64, e entry, logging shardwire.Statement
 	return m.own.aside(options, func(c *change) error {
 		c.Txn.Record()
 		c.locked, c.Times = true, e.Times
-		ends, err := c.send([]int{shard}, privileged("last_logged"))
-		if err != nil {
+		if err := begin(c); err != nil {
 			return err
-		}
-		if ends[0][0].value() != strconv.FormatUint(at, 10) {
-			return errOtherMender
 		}
 		if err := c.checkUnheld(shard, e.Destroys); err != nil {
 			return err
 		}
-		return c.do([]int{shard}, append(statements, logging)...)
+		return c.do([]int{shard}, statements...)
 	})
 }
 

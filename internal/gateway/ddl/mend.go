@@ -38,6 +38,8 @@ type mender struct {
 	Loss
 	// own.before is the schema as the last of them found it.
 	own *change
+	// unmet has the statements that have failed on a key.
+	unmet []unmet
 }
 
 // Mend follows a loss. The shards that have had it serve no client meanwhile.
@@ -71,7 +73,7 @@ func (r *Runner) asMender(ctx context.Context, clock *oracle.Client, loss Loss, 
 		return errOtherMender
 	}
 	c.Tree, c.before = new(pg.Node), catalog.New(0, len(loss.Lost), catalog.Contents{Prover: confine.Prover{}})
-	return work(&mender{loss, c})
+	return work(&mender{Loss: loss, own: c})
 }
 
 func (*mender) options() txn.Options {

@@ -16,15 +16,8 @@ import (
 // mendRows follows the loss of one shard's part of some commits. A relation that it cannot mend becomes unlike.
 func (m *mender) mendRows(found comparison) error {
 	cat := m.own.before
-	for _, oid := range found.having(allAlike) {
-		if r := cat.RelationByOID(oid); r == nil || r.Kind != catalog.Reference || r.Partitioned {
-			continue
-		}
-		if ok, err := m.try(oid, func(c *change, r *catalog.Relation) error { return c.copyAnew(r, m.Sound) }); err != nil {
-			return err
-		} else if !ok {
-			found.relations[oid] = unlike
-		}
+	if err := m.mendCopies(found, allAlike); err != nil {
+		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(cat.TableKeys())) {
 		if table := cat.TableKeys()[id].Table.OID; found.relations[table] == allAlike {
@@ -45,6 +38,20 @@ func (m *mender) mendRows(found comparison) error {
 					return err
 				}
 			}
+		}
+	}
+	return nil
+}
+
+func (m *mender) mendCopies(found comparison, least likeness) error {
+	for _, oid := range found.having(least) {
+		if r := m.own.before.RelationByOID(oid); r == nil || r.Kind != catalog.Reference || r.Partitioned {
+			continue
+		}
+		if ok, err := m.try(oid, func(c *change, r *catalog.Relation) error { return c.copyAnew(r, m.Sound) }); err != nil {
+			return err
+		} else if !ok {
+			found.relations[oid] = unlike
 		}
 	}
 	return nil
