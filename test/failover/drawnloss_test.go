@@ -189,7 +189,11 @@ func wantKeysToHold(t *testing.T, s testcluster.Session) {
 // wantTablesToWork also has a new slot give each insert once.
 func wantTablesToWork(t *testing.T, c *testcluster.Cluster, s testcluster.Session) {
 	t.Helper()
-	s.RunEach("SELECT pg_drop_replication_slot('feed')", "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
+	testcluster.Eventually(t, "the dead gateway's hold on the slot to end", func() bool {
+		_, err := s.Try("SELECT pg_drop_replication_slot('feed')")
+		return testcluster.SQLState(err) != "55006"
+	})
+	s.Run("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')")
 	stream := follow.Open(t.Context(), &s.Config().Config, "feed", 0)
 	defer stream.Close()
 	const count = "SELECT count(*), count(DISTINCT id) FROM %s"
