@@ -107,3 +107,11 @@ func TestRightsThatPublicHasLostAreAnObstacle(t *testing.T) {
 	m.fails("--check", "--accept 'rights in pgcrypto'", "--accept 'rights in pg_catalog'", "--accept 'rights in plpgsql'")
 	m.must("--switch", "--accept=rights in pgcrypto", "--accept=rights in pg_catalog", "--accept=rights in plpgsql")
 }
+
+func TestAPlacementFileCommitsNoCheck(t *testing.T) {
+	m, _, cluster := start(t, "CREATE TABLE t (id int PRIMARY KEY)", "BEGIN; SELECT create_distributed_table('t', 'id'); COMMIT;")
+	m.must("--check")
+	cluster.Want("t", "SELECT to_regclass('t') IS NULL")
+	m.must("--switch")
+	cluster.Want("1", "SELECT count(*) FROM pg_seclabels WHERE objname = 't'")
+}

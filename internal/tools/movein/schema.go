@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/sluicedb/sluice/internal/sqltext"
 	"github.com/sluicedb/sluice/internal/tools/follow"
@@ -74,7 +75,8 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 	access, err4 := j.old.qualified(ctx, accessSQL)
 	a, err5 := j.readActing(ctx)
 	reset := []string{"RESET ALL"}
-	making := slices.Concat(texts(before), reset, split(j.Placement))
+	placement, err6 := placementCalls(j.Placement)
+	making := slices.Concat(texts(before), reset, placement)
 	refreshes := slices.DeleteFunc(texts(later), func(text string) bool { return !isRefresh(text) })
 	after, makers := a.asOwners(slices.DeleteFunc(later, func(s owned) bool { return isRefresh(s.text) }))
 	var lend, regain []string
@@ -101,7 +103,26 @@ func (j *job) readScript(ctx context.Context) (s script, err error) {
 	// A view's query runs as its owner, so it waits for both.
 	s.After = slices.Concat(after, laterOwners, regain, admit, rights, laterRights, access, reset, suspend, refreshes, []string{"ANALYZE"})
 	s.Accepted, s.Owners = j.state.Script.Accepted, a.owners
-	return s, cmp.Or(err, err1, err2, err3, err4, err5)
+	return s, cmp.Or(err, err1, err2, err3, err4, err5, err6)
+}
+
+// placementCalls returns the statements of a placement file. They run in the import's own transaction, which they must not end.
+func placementCalls(file string) (calls []string, err error) {
+	for _, text := range split(file) {
+		parsed, _ := sqltext.Parse(text) // the cluster reports what cannot be read
+		if len(parsed) != 1 || parsed[0].Stmt.GetTransactionStmt() == nil {
+			calls = append(calls, text)
+			continue
+		}
+		switch parsed[0].Stmt.GetTransactionStmt().Kind {
+		case pg.TransactionStmtKind_TRANS_STMT_BEGIN, pg.TransactionStmtKind_TRANS_STMT_START, pg.TransactionStmtKind_TRANS_STMT_COMMIT:
+		case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg.TransactionStmtKind_TRANS_STMT_RELEASE, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+			calls = append(calls, text)
+		default:
+			return nil, fmt.Errorf("the placement file would end the import's transaction: take out %s", text)
+		}
+	}
+	return calls, nil
 }
 
 // readOwners returns the statements of ownersSQL. An object gets its owner before any rows come, unless it is made after them.
