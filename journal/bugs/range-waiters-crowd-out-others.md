@@ -13,6 +13,6 @@
 
 **Cost.** A first try still takes a backend for 10 ms and a look. After its blocker ends, a crowd runs on a quarter to a half of the backends.
 
-**Still open** where processors are short, since those first tries then take over 5 s. At a load of 150 on 32 cores, the second test below failed in 8 of 11 runs.
+**Still open** where processors are short, since those first tries then take over 5 s. At a load of 150 on 32 cores, the second test below failed in 8 of 11 runs. On four cores of its own, beside other work, it failed in one of five, and so can fail the deep tier.
 
 **Tests.** `TestACrowdThatWaitsForRowsLeavesBackendsToOthers` in `internal/shard/core`, and `TestBystandersInACrowdThatWaitsForARangeOfRows` in `test/transactions`.

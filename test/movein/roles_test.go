@@ -113,5 +113,5 @@ func TestAPlacementFileCommitsNoCheck(t *testing.T) {
 	m.must("--check")
 	cluster.Want("t", "SELECT to_regclass('t') IS NULL")
 	m.must("--switch")
-	cluster.Want("1", "SELECT count(*) FROM pg_seclabels WHERE objname = 't'")
+	cluster.Want("1", "SELECT count(*) FROM pg_seclabels WHERE objoid = 't'::regclass")
 }
